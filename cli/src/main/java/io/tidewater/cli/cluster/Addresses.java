@@ -13,7 +13,7 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.Tls;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.S3Location;
-import io.tidewater.postgres.database.SourceUrl;
+import io.tidewater.postgres.connection.SourceUrl;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;

@@ -9,9 +9,9 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.postgres.PostgresCaptureNode;
-import io.tidewater.postgres.Primaries;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Exclusions;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Primaries;
+import io.tidewater.postgres.install.Exclusions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -78,7 +78,7 @@ public final class ChoiceInForce {
                 .orElseGet(() -> isRecorded(config))) {
             throw new UserError(
                     "Capture may still publish what the file leaves out, because this command could not ask %s. Check the password and the free connections, and run `up` again."
-                            .formatted(Database.of(config)));
+                            .formatted(SourceDatabase.of(config)));
         }
     }
 

@@ -7,7 +7,7 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
-import io.tidewater.postgres.database.ChoiceHistory;
+import io.tidewater.postgres.install.ChoiceHistory;
 import io.tidewater.store.StoreAdmin;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -12,22 +12,22 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.postgres.PostgresCaptureNode;
-import io.tidewater.postgres.Primaries;
-import io.tidewater.postgres.SlotClaim;
-import io.tidewater.postgres.database.ChoiceHistory;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Dependents;
-import io.tidewater.postgres.database.Exclusions;
-import io.tidewater.postgres.database.IncludedTables;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.InstalledSettings;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.LogBound;
-import io.tidewater.postgres.database.OtherMirror;
-import io.tidewater.postgres.database.PartingRecord;
-import io.tidewater.postgres.database.Readiness;
-import io.tidewater.postgres.database.Slot;
-import io.tidewater.postgres.database.Trace;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Primaries;
+import io.tidewater.postgres.history.SlotClaim;
+import io.tidewater.postgres.history.Trace;
+import io.tidewater.postgres.install.ChoiceHistory;
+import io.tidewater.postgres.install.Dependents;
+import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.postgres.install.IncludedTables;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.InstalledSettings;
+import io.tidewater.postgres.install.LogBound;
+import io.tidewater.postgres.install.OtherMirror;
+import io.tidewater.postgres.install.PartingRecord;
+import io.tidewater.postgres.install.Readiness;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.Attributes;
 import java.time.Duration;
 import java.time.Instant;
@@ -58,7 +58,7 @@ public final class PostgresMirror {
         ClusterConfig config = cluster.config();
         show(config, Readiness.checkAgain(config));
         boolean changed;
-        try (Link link = Primaries.sole(config).connect()) {
+        try (SourceConnection link = Primaries.sole(config).connect()) {
             requireIncludedTables(link, config);
             changed = Exclusions.awaitRestart(link, config)
                     || !ChoiceHistory.inDatabase(link).present().equals(Exclusions.choice(config));
@@ -80,19 +80,19 @@ public final class PostgresMirror {
     }
 
     private static void show(ClusterConfig config, List<String> plan) {
-        System.out.printf("In %s, Tidewater:%n", Database.of(config));
+        System.out.printf("In %s, Tidewater:%n", SourceDatabase.of(config));
         plan.forEach(line -> System.out.println("  - " + line));
         ask(config, PostgresMirror::otherMirrors).orElse(List.of()).forEach(System.out::println);
     }
 
     static void install(ClusterConfig config) {
-        try (Link link = Primaries.sole(config).connect()) {
+        try (SourceConnection link = Primaries.sole(config).connect()) {
             requireIncludedTables(link, config);
             Installation.install(link, config);
         }
     }
 
-    private static void requireIncludedTables(Link link, ClusterConfig config) {
+    private static void requireIncludedTables(SourceConnection link, ClusterConfig config) {
         requireMatches(config, earlier -> IncludedTables.requireMatches(link, config, earlier));
     }
 
@@ -113,7 +113,7 @@ public final class PostgresMirror {
 
     /** Returns false if there was nothing to remove. */
     public static boolean uninstall(LocalCluster cluster) {
-        try (Link link = Primaries.sole(cluster.config()).connect()) {
+        try (SourceConnection link = Primaries.sole(cluster.config()).connect()) {
             Dependents.requireNone(link);
             List<String> stopped = stopCapture(cluster);
             if (!stopped.isEmpty()) {
@@ -215,7 +215,7 @@ public final class PostgresMirror {
         });
     }
 
-    private static List<String> otherMirrors(Link link) {
+    private static List<String> otherMirrors(SourceConnection link) {
         return OtherMirror.all(link).stream()
                 .filter(other -> !other.isRead() || other.isNearItsBound())
                 .map(OtherMirror::describe)
@@ -235,8 +235,8 @@ public final class PostgresMirror {
     }
 
     public static String slotWarning(ClusterConfig config) {
-        Database database = Database.of(config);
-        if (ask(config, link -> Slot.find(link).isEmpty()).orElse(false)) {
+        SourceDatabase database = SourceDatabase.of(config);
+        if (ask(config, link -> SlotState.find(link).isEmpty()).orElse(false)) {
             return "%s holds no log for this mirror.".formatted(database);
         }
         Optional<LogBound> bound = bound(config);
@@ -254,7 +254,7 @@ public final class PostgresMirror {
     }
 
     /** Empty if the database does not answer, which capture reports. */
-    private static <T> Optional<T> ask(ClusterConfig config, Function<Link, T> question) {
+    private static <T> Optional<T> ask(ClusterConfig config, Function<SourceConnection, T> question) {
         return Primaries.askLastFollowed(config, PATIENCE, question);
     }
 

@@ -2,20 +2,20 @@ package io.tidewater.postgres;
 
 import com.google.common.collect.Sets;
 import io.tidewater.capture.ResumeRequest;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceConnections;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
-import io.tidewater.postgres.database.Announcer;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Exclusions;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Leftovers;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Links;
-import io.tidewater.postgres.database.OtherMirror;
-import io.tidewater.postgres.database.Receipts;
-import io.tidewater.postgres.database.RestartPoints;
-import io.tidewater.postgres.database.Slot;
-import io.tidewater.postgres.facts.Facts;
-import io.tidewater.postgres.read.Writers;
+import io.tidewater.postgres.facts.FactWriter;
+import io.tidewater.postgres.install.Announcer;
+import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.Leftovers;
+import io.tidewater.postgres.install.OtherMirror;
+import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.read.OpenWriters;
+import io.tidewater.postgres.slot.RestartPoints;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
 import java.time.Duration;
@@ -53,10 +53,14 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     /** What the database last said. */
     record Health(
-            long endOfLog, Slot slot, Collection<String> tablesOutOfReach, List<OtherMirror> others, long nanoTime) {}
+            long endOfLog,
+            SlotState slot,
+            Collection<String> tablesOutOfReach,
+            List<OtherMirror> others,
+            long nanoTime) {}
 
-    private final Links links;
-    private final Facts facts;
+    private final SourceConnections links;
+    private final FactWriter facts;
     private final Attributes published;
     private final Runnable onFailure;
     private final AtomicReference<CompletableFuture<Long>> nextLogEnd =
@@ -74,11 +78,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private volatile @Nullable Attributes choice;
 
     /** @param onFailure runs at once, on any thread, whereas capture may be too busy to {@link #check} */
-    Housekeeper(Database database, Attributes published, Runnable onFailure) {
+    Housekeeper(SourceDatabase database, Attributes published, Runnable onFailure) {
         this.published = published;
         this.onFailure = onFailure;
-        this.links = new Links(database);
-        this.facts = new Facts(database.url(), links, published);
+        this.links = new SourceConnections(database);
+        this.facts = new FactWriter(database.url(), links, published);
     }
 
     /** Starts ticking, and announces every table of the database as well as those that the mirror knows. */
@@ -113,7 +117,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         return database.topic(Exclusions.IN_FORCE).equals(choice);
     }
 
-    Facts facts() {
+    FactWriter facts() {
         return facts;
     }
 
@@ -144,7 +148,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     private void keepTicking() throws InterruptedException {
-        try (Link link = links.connect(SILENCE)) {
+        try (SourceConnection link = links.connect(SILENCE)) {
             link.run(link.named("SET @mirror@.announcing = on")); // Its word on a view explains no change of that.
             choice = Exclusions.lastChoice(link);
             var restartPoints = new RestartPoints(link);
@@ -188,9 +192,10 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                         "SELECT coalesce(pg_partition_root(leaf), leaf)::bigint FROM @mirror@.losing_identity() leaf",
                         row -> row.getLong(1)));
                 losingIdentity.forEach(this::announce);
-                long endOfLog = Slot.endOfLog(link);
+                long endOfLog = SlotState.endOfLog(link);
                 List<OtherMirror> others = OtherMirror.all(link);
-                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, missing, others, System.nanoTime()));
+                health = SlotState.find(link)
+                        .map(slot -> new Health(endOfLog, slot, missing, others, System.nanoTime()));
                 tickOnRequest(link);
                 restartPoints.mark(endOfLog);
             }
@@ -198,7 +203,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     /** For one interval. Each piece of a copy asks for a tick, so these do nothing else. */
-    private void tickOnRequest(Link link) throws InterruptedException {
+    private void tickOnRequest(SourceConnection link) throws InterruptedException {
         long end = System.nanoTime() + TICK_INTERVAL.toNanos();
         while (end - System.nanoTime() > 0 && tickWanted.tryAcquire(end - System.nanoTime(), TimeUnit.NANOSECONDS)) {
             tickWanted.drainPermits();
@@ -206,7 +211,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         }
     }
 
-    private static void emitTick(Link link) {
+    private static void emitTick(SourceConnection link) {
         link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
     }
 
@@ -214,7 +219,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         factsAnnounced.await(); // No table may be readable before the facts that give its queries their meaning.
         unannounced.addAll(knownTables);
         for (boolean all = true; ; all = false) {
-            try (Link link = links.connect()) {
+            try (SourceConnection link = links.connect()) {
                 if (all) {
                     if (!isChoiceInForce(published)) {
                         outlastOpenDdl(link);
@@ -225,9 +230,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 announceRequested(announcer);
                 if (all) {
                     outlastLocks(announcer);
-                    Facts.announce(link, Description.TOPIC, Description.WHOLE);
+                    FactWriter.announce(link, Description.TOPIC, Description.WHOLE);
                     Installation.endListing(link, table -> lockWait = Optional.of(table));
-                    Facts.announce(link, Exclusions.IN_FORCE, Objects.requireNonNull(choice));
+                    FactWriter.announce(link, Exclusions.IN_FORCE, Objects.requireNonNull(choice));
                 }
                 if (leftoversSeen.getAndSet(false)) {
                     Leftovers.remove(link, announcer);
@@ -262,8 +267,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     /** It has described its tables under the former settings, and those that it creates cannot yet be listed. */
-    private void outlastOpenDdl(Link link) throws InterruptedException {
-        var writers = new Writers(link, List.of(Receipts.table(link)));
+    private void outlastOpenDdl(SourceConnection link) throws InterruptedException {
+        var writers = new OpenWriters(link, List.of(Receipts.table(link)));
         while (!writers.haveEnded(link)) {
             lockWait = Optional.of("a table that is being created or altered");
             Thread.sleep(DDL_POLL);

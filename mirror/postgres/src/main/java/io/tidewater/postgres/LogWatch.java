@@ -5,9 +5,10 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.LogBound;
-import io.tidewater.postgres.database.RestartPoints;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.history.Primaries;
+import io.tidewater.postgres.install.LogBound;
+import io.tidewater.postgres.slot.RestartPoints;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +76,7 @@ public final class LogWatch implements Node {
     }
 
     /** Capture does this while it runs. Without such points, a backlog is decoded in few and huge stretches. */
-    private void markRestartPoint(Link link, long backlog) {
+    private void markRestartPoint(SourceConnection link, long backlog) {
         markedBacklog = Math.min(markedBacklog, backlog);
         hasMarked = backlog - markedBacklog > BYTES_BETWEEN_MARKS;
         if (hasMarked) {

@@ -11,12 +11,15 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.CaptureWorker;
 import io.tidewater.objects.ObjectStore;
-import io.tidewater.postgres.database.Exclusions;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.LogBound;
-import io.tidewater.postgres.database.OtherMirror;
-import io.tidewater.postgres.database.RecordedChoice;
-import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.history.Primaries;
+import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.LogBound;
+import io.tidewater.postgres.install.OtherMirror;
+import io.tidewater.postgres.install.RecordedChoice;
+import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceCursor;
 import java.io.IOException;
@@ -55,16 +58,16 @@ public final class PostgresCaptureNode implements Node {
         Supplier<Optional<PostgresSource>> active = () -> Optional.of(source).filter(_ -> !source.isStandingBy());
         metrics.watch("row_index_loads_total", active, PostgresSource::indexLoads);
         metrics.watch("large_value_lookups_total", active, PostgresSource::valueLookups);
-        Supplier<Optional<Follower.Progress>> progress = () -> active.get().flatMap(PostgresSource::progress);
-        metrics.watch(Gauges.COMMITS, progress, Follower.Progress::commits);
-        metrics.watch("catch_ups_total", progress, Follower.Progress::catchUps);
-        metrics.watch("standby_stretches_total", progress, Follower.Progress::standbyStretches);
-        metrics.watch("failed_catch_ups_total", progress, Follower.Progress::failedCatchUps);
-        metrics.watch("stream_stalls_total", progress, Follower.Progress::stalls);
-        metrics.watch("streamed_changes_total", progress, Follower.Progress::streamedMessages);
-        metrics.watch("copied_rows_total", progress, Follower.Progress::copiedRows);
-        metrics.watch("audited_rows_total", progress, Follower.Progress::auditedRows);
-        metrics.watch("audit_repairs_total", progress, Follower.Progress::auditRepairs);
+        Supplier<Optional<LogFollower.Progress>> progress = () -> active.get().flatMap(PostgresSource::progress);
+        metrics.watch(Gauges.COMMITS, progress, LogFollower.Progress::commits);
+        metrics.watch("catch_ups_total", progress, LogFollower.Progress::catchUps);
+        metrics.watch("standby_stretches_total", progress, LogFollower.Progress::standbyStretches);
+        metrics.watch("failed_catch_ups_total", progress, LogFollower.Progress::failedCatchUps);
+        metrics.watch("stream_stalls_total", progress, LogFollower.Progress::stalls);
+        metrics.watch("streamed_changes_total", progress, LogFollower.Progress::streamedMessages);
+        metrics.watch("copied_rows_total", progress, LogFollower.Progress::copiedRows);
+        metrics.watch("audited_rows_total", progress, LogFollower.Progress::auditedRows);
+        metrics.watch("audit_repairs_total", progress, LogFollower.Progress::auditRepairs);
         metrics.watch(
                 Gauges.SOURCE_POSITION,
                 () -> progress.get()
@@ -76,7 +79,7 @@ public final class PostgresCaptureNode implements Node {
                                 .orElse(0L)));
         metrics.watch(
                 Gauges.SOURCE_BACKLOG_BYTES,
-                () -> progress.get().flatMap(Follower.Progress::health),
+                () -> progress.get().flatMap(LogFollower.Progress::health),
                 PostgresCaptureNode::backlog);
     }
 
@@ -125,13 +128,13 @@ public final class PostgresCaptureNode implements Node {
 
     /** Whether the mirror last published with every table described under the choice of these settings. */
     public static boolean publishesByChoice(ClusterConfig config, ObjectStore store) {
-        Catalog.Stored catalog = publishedCatalog(config, store).orElse(Catalog.Stored.EMPTY);
+        MirrorCatalog.Stored catalog = publishedCatalog(config, store).orElse(MirrorCatalog.Stored.EMPTY);
         RecordedChoice recorded = RecordedChoice.of(catalog);
         return recorded.settings().orElse(Attributes.NONE).equals(Exclusions.choice(config))
                 && recorded.isInForce(catalog);
     }
 
-    private static Optional<Catalog.Stored> publishedCatalog(ClusterConfig config, ObjectStore store) {
+    private static Optional<MirrorCatalog.Stored> publishedCatalog(ClusterConfig config, ObjectStore store) {
         return Bookmark.newestCursor(config, store)
                 .flatMap(cursor -> new CatalogStore(Environment.SYSTEM, store)
                         .load(Bookmark.of(cursor).catalog()));

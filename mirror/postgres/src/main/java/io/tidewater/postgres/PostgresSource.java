@@ -11,28 +11,37 @@ import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
-import io.tidewater.postgres.database.ChoiceHistory;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Exclusions;
-import io.tidewater.postgres.database.IncludedTables;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.RecordedChoice;
-import io.tidewater.postgres.database.Server;
-import io.tidewater.postgres.database.Slot;
-import io.tidewater.postgres.database.SlotLease;
-import io.tidewater.postgres.database.Trace;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.Server;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.decode.UnreadableNotice;
 import io.tidewater.postgres.disk.JournaledMap;
 import io.tidewater.postgres.disk.RecentValues;
-import io.tidewater.postgres.stream.SlotReader;
-import io.tidewater.postgres.stream.UnreadableNotice;
-import io.tidewater.postgres.tables.Catalog;
-import io.tidewater.postgres.tables.MirrorWriter;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.OmittedValues;
-import io.tidewater.postgres.tables.RowIndex;
-import io.tidewater.postgres.tables.Salvage;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.history.PositionShift;
+import io.tidewater.postgres.history.Primaries;
+import io.tidewater.postgres.history.SlotClaim;
+import io.tidewater.postgres.history.StoreRepair;
+import io.tidewater.postgres.history.Timelines;
+import io.tidewater.postgres.history.Trace;
+import io.tidewater.postgres.history.Witnesses;
+import io.tidewater.postgres.install.ChoiceHistory;
+import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.postgres.install.IncludedTables;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.RecordedChoice;
+import io.tidewater.postgres.install.StaleSettings;
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.OmittedValues;
+import io.tidewater.postgres.rows.RowIndex;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.Salvage;
+import io.tidewater.postgres.slot.SlotLease;
+import io.tidewater.postgres.slot.SlotReader;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
@@ -48,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A PostgreSQL database as capture's source. Each resume decides whether the log can be continued, and starts a {@link Follower}. */
+/** A PostgreSQL database as capture's source. Each resume decides whether the log can be continued, and starts a {@link LogFollower}. */
 final class PostgresSource implements ChangeSource, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PostgresSource.class);
     private static final long MIRROR_CACHE_BYTES = 64 << 20;
@@ -61,19 +70,19 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private final NodeContext context;
     private final WatchedStore store;
-    private final Database database;
+    private final SourceDatabase database;
     private final CatalogStore catalogs;
     private final StoreRepair repair;
     private final StaleSettings staleSettings;
     private final HighestPosition highest;
     private final Witnesses witnesses;
-    private final Lessons lessons = new Lessons();
+    private final RereadHints lessons = new RereadHints();
     private final LongAdder indexLoads = new LongAdder();
     private final LongAdder valueLookups = new LongAdder();
     private @Nullable SlotLease lease;
     private volatile @Nullable Resumed resumed;
-    private volatile @Nullable Follower follower;
-    private volatile @Nullable Link creatingSlot;
+    private volatile @Nullable LogFollower follower;
+    private volatile @Nullable SourceConnection creatingSlot;
     private volatile boolean complete;
     private volatile long publishedPosition;
 
@@ -88,7 +97,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     PostgresSource(NodeContext context, WatchedStore store) {
         this.context = context;
         this.store = store;
-        this.database = Database.of(context.config());
+        this.database = SourceDatabase.of(context.config());
         this.catalogs = new CatalogStore(context.environment(), store);
         this.staleSettings = new StaleSettings(context.config());
         this.highest = new HighestPosition(context);
@@ -125,12 +134,12 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private void resumeWith(Server server, SlotLease lease, Optional<SourceCursor> published) {
         Start start = plan(server, lease.link(), published);
-        Slot.allowFailover(lease.link(), database.on(server));
+        SlotState.allowFailover(lease.link(), database.on(server));
         Trace.leave(
                 lease.link(),
                 start.history(),
                 start.published().map(Bookmark::position).orElse(0L),
-                Lineage.of(start.published()).stage(),
+                Timelines.of(start.published()).stage(),
                 start.positionShift());
         var disk = new JournaledMap(
                 context.self().dataDir().resolve("row-index"),
@@ -152,7 +161,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private Server choosePrimary(Optional<SourceCursor> published) {
         try {
-            Server server = Primaries.choose(database, Lineage.of(published.map(Bookmark::of)), lessons.doubtsPrimary);
+            Server server =
+                    Primaries.choose(database, Timelines.of(published.map(Bookmark::of)), lessons.doubtsPrimary);
             lessons.doubtsPrimary = false;
             return server;
         } catch (RuntimeException e) {
@@ -173,7 +183,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
     }
 
-    private Start plan(Server server, Link link, Optional<SourceCursor> cursor) {
+    private Start plan(Server server, SourceConnection link, Optional<SourceCursor> cursor) {
         Optional<Bookmark> published = cursor.map(Bookmark::of);
 
         if (!Installation.exists(link)) {
@@ -188,11 +198,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     SlotClaim.write(context.config(), store, server.trace().history() != 0);
         }
         repair.fitLogs();
-        Optional<Catalog.Stored> stored = catalogAt(published);
-        Catalog.Stored catalog = stored.orElseGet(() -> salvageCatalog(cursor));
+        Optional<MirrorCatalog.Stored> stored = catalogAt(published);
+        MirrorCatalog.Stored catalog = stored.orElseGet(() -> salvageCatalog(cursor));
         configure(link, catalog);
         if (!Installation.isIntact(link)) {
-            Slot.drop(link); // Its log may lack changes from now on.
+            SlotState.drop(link); // Its log may lack changes from now on.
             throw new UserError(
                     "Tidewater's event triggers or publication in %s were disabled or changed. Run `tidewater postgres install`, and every table is copied again."
                             .formatted(database));
@@ -209,7 +219,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (mayBeRestored) {
             witnesses.await();
         }
-        Database installed = database.on(server).asInstalled(link);
+        SourceDatabase installed = database.on(server).asInstalled(link);
         long run = context.environment().newId().getLeastSignificantBits();
         Optional<String> recovery = stored.isEmpty()
                 ? Optional.of("the store has lost capture's catalog")
@@ -251,7 +261,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 sameHistory);
     }
 
-    private void configure(Link link, Catalog.Stored catalog) {
+    private void configure(SourceConnection link, MirrorCatalog.Stored catalog) {
         RecordedChoice recorded = RecordedChoice.of(catalog);
         staleSettings.refuse(recorded);
         ChoiceHistory.inMirror(catalog).refuseOldFile(context.config());
@@ -261,21 +271,21 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     }
 
     /** A server that began as a primary before a commit cannot have been restored or promoted since. */
-    private static boolean hasRunSince(Link link, Bookmark last) {
+    private static boolean hasRunSince(SourceConnection link, Bookmark last) {
         return link.test(
                 "SELECT pg_last_wal_replay_lsn() IS NULL AND extract(epoch FROM pg_postmaster_start_time()) * 1e6 < ?",
                 last.commitTime());
     }
 
-    private Optional<Catalog.Stored> catalogAt(Optional<Bookmark> published) {
+    private Optional<MirrorCatalog.Stored> catalogAt(Optional<Bookmark> published) {
         if (published.isEmpty()) {
-            return Optional.of(Catalog.Stored.EMPTY);
+            return Optional.of(MirrorCatalog.Stored.EMPTY);
         }
         Bookmark bookmark = published.get();
         return catalogs.load(bookmark.catalog()).map(it -> it.orCopiedThrough(bookmark.copiedThrough()));
     }
 
-    private Catalog.Stored salvageCatalog(Optional<SourceCursor> cursor) {
+    private MirrorCatalog.Stored salvageCatalog(Optional<SourceCursor> cursor) {
         requireNewest(cursor); // A newer catalog's writer deletes the older ones.
         Snapshot mirror = newestMirror();
         return Salvage.fromMirror(mirror.tables(), mirror.database());
@@ -287,14 +297,14 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
     }
 
-    private Optional<String> whyLost(Link link, String identity, SourceCursor cursor) {
+    private Optional<String> whyLost(SourceConnection link, String identity, SourceCursor cursor) {
         Bookmark last = Bookmark.of(cursor);
         if (last.marksFoundation()) {
             return Optional.of("the logs in the store did not fit each other");
         }
-        Optional<Slot> slot = Slot.findUnused(link);
+        Optional<SlotState> slot = SlotState.findUnused(link);
         if (!identity.equals(cursor.identity())
-                || Slot.endOfLog(link) < last.commit()
+                || SlotState.endOfLog(link) < last.commit()
                 || PositionShift.hasRisenSince(last, link)
                 || lessons.lostHistory.equals(OptionalLong.of(last.history()))) {
             return Optional.of("the database's history has changed, as after a failover or a restore");
@@ -313,10 +323,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         return highest.value() > last.position();
     }
 
-    private long createSlot(Link link) {
+    private long createSlot(SourceConnection link) {
         creatingSlot = link;
         try {
-            return Slot.createAnew(link);
+            return SlotState.createAnew(link);
         } finally {
             creatingSlot = null;
         }
@@ -351,10 +361,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     @Override
     public boolean read(ChangeSink sink, Duration patience) {
         Start start = requireNonNull(resumed).start();
-        Follower current = follower;
+        LogFollower current = follower;
         if (current == null) {
             long nextRowId = start.published().map(Bookmark::nextRowId).orElse(1L);
-            current = new Follower(
+            current = new LogFollower(
                     context,
                     start,
                     lessons,
@@ -394,7 +404,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     @Override
     public Optional<Position> acknowledgedPosition() {
-        Follower current = follower;
+        LogFollower current = follower;
         if (current == null) {
             return Optional.empty();
         }
@@ -407,7 +417,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     @Override
     public void publishing(SourceCursor cursor) {
         Bookmark bookmark = Bookmark.of(cursor);
-        Follower current = follower;
+        LogFollower current = follower;
         if (current == null) {
             throw new ResumeRequest("the log is no longer being read");
         }
@@ -427,7 +437,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         highest.note(publishedPosition);
         catalogs.published(bookmark.catalog());
         Optional.ofNullable(resumed).ifPresent(it -> it.disk().published(bookmark.point()));
-        Follower current = follower;
+        LogFollower current = follower;
         if (current != null) {
             hasPublished = true;
             current.published(bookmark);
@@ -477,13 +487,13 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         return creatingSlot != null;
     }
 
-    Optional<Follower.Progress> progress() {
-        return Optional.ofNullable(follower).map(Follower::progress);
+    Optional<LogFollower.Progress> progress() {
+        return Optional.ofNullable(follower).map(LogFollower::progress);
     }
 
     /** Ends a wait that could keep capture's thread from stopping. Any thread may call it. */
     void cancel() {
-        Optional.ofNullable(creatingSlot).ifPresent(Link::cancelAndClose);
+        Optional.ofNullable(creatingSlot).ifPresent(SourceConnection::cancelAndClose);
     }
 
     @Override

@@ -1,14 +1,16 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Server;
-import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.connection.Server;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.Timelines;
+import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
 import java.util.Optional;
 
 /**
- * Where a {@link Follower} begins.
+ * Where a {@link LogFollower} begins.
  *
  * @param server the only one from which it reads
  * @param database on that server
@@ -19,18 +21,18 @@ import java.util.Optional;
  */
 record Start(
         Server server,
-        Database database,
+        SourceDatabase database,
         String identity,
         long history,
         long run,
         long positionShift,
         long from,
-        Catalog.Stored catalog,
+        MirrorCatalog.Stored catalog,
         Optional<Bookmark> published,
         Optional<String> recovery,
         boolean sameHistory) {
-    Lineage lineage() {
-        return Lineage.continuedOn(server, published, !sameHistory);
+    Timelines lineage() {
+        return Timelines.continuedOn(server, published, !sameHistory);
     }
 
     /** The database's attributes that need not be announced first. A new copy of everything forgets the views. */

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Readiness;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
@@ -62,7 +62,7 @@ class ApplicationWinsTest extends OnEachVersion {
         assertThat(rig.query(full)).containsExactly("early", "keyed", "leaf", "plain", "undone");
 
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
         }
         assertThat(rig.query(full)).containsExactly("early", "keyed", "leaf");
@@ -105,7 +105,7 @@ class ApplicationWinsTest extends OnEachVersion {
         rig.start();
         rig.stopCaptureButKeepItsDisk();
         // All that PostgreSQL sees of a paused node: its slot is in use, and nothing is asked.
-        String name = Database.of(rig.config()).name();
+        String name = SourceDatabase.of(rig.config()).name();
         try (Connection paused = rig.connect()) {
             paused.createStatement()
                     .execute("SELECT pg_create_physical_replication_slot('%s_1', true, true)".formatted(name));
@@ -188,7 +188,7 @@ class ApplicationWinsTest extends OnEachVersion {
                 "REINDEX INDEX CONCURRENTLY t_id_key",
                 "ALTER TABLE t RENAME CONSTRAINT t_id_key TO t_key");
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
         }
         assertThat(rig.query("SELECT indexrelid::regclass FROM pg_index WHERE indisreplident"))
@@ -557,7 +557,7 @@ class ApplicationWinsTest extends OnEachVersion {
         assertThat(rig.contents()).isEqualTo(Map.of("stays", List.of("1")));
         rig.stopCapture();
         List<String> said = new ArrayList<>();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, said::add);
         }
         assertThat(said).anyMatch(it -> it.endsWith("ALTER TABLE public.given REPLICA IDENTITY DEFAULT;"));

@@ -9,11 +9,13 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.objects.CreateResult;
-import io.tidewater.postgres.audit.Auditor;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Receipts;
-import io.tidewater.postgres.tables.Catalog;
-import io.tidewater.postgres.tables.WrittenNames;
+import io.tidewater.postgres.audit.SourceAuditor;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.rows.WrittenNames;
+import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.testkit.Eventually;
@@ -108,7 +110,7 @@ class AuditTest extends OnEachVersion {
                 CREATE OR REPLACE FUNCTION %s.restriction(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN
                   IF root = 'public.vast'::regclass AND current_setting('statement_timeout') <> '0' THEN RAISE query_canceled; END IF;
                   RETURN NULL;
-                END $$""".formatted(Database.of(rig.config()).name()));
+                END $$""".formatted(SourceDatabase.of(rig.config()).name()));
 
         rig.awaitProblem("The audit cannot compare the rows of public.slow");
         double compared = rig.report().gauge("audited_rows_total").orElseThrow();
@@ -150,13 +152,13 @@ class AuditTest extends OnEachVersion {
         rig.start();
         rig.settled();
         rig.stopCapture();
-        var asleep = new Catalog(storedCatalog(), null); // It must write nothing.
+        var asleep = new MirrorCatalog(storedCatalog(), null); // It must write nothing.
         long inHand = rig.endOfLog();
         rig.sql("ALTER TABLE t ADD n int");
         rig.startCapture();
-        Database database = Database.of(rig.config());
+        SourceDatabase database = SourceDatabase.of(rig.config());
         try (var receipts = new Receipts(database);
-                var auditor = new Auditor(
+                var auditor = new SourceAuditor(
                         rig.config(),
                         database,
                         receipts,
@@ -182,7 +184,7 @@ class AuditTest extends OnEachVersion {
                 .catalog();
     }
 
-    private Catalog.Stored storedCatalog() {
+    private MirrorCatalog.Stored storedCatalog() {
         return new CatalogStore(Environment.SYSTEM, rig.store)
                 .load(catalogKey())
                 .orElseThrow();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.base.Environment;
 import io.tidewater.log.Chain;
 import io.tidewater.log.LogSlot;
+import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;

@@ -2,9 +2,9 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Exclusions;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
@@ -92,7 +92,7 @@ class ExclusionsTest extends OnEachVersion {
         rig.start();
         rig.sql("""
                 REVOKE USAGE ON SCHEMA far FROM owner; SET ROLE mirror;
-                SELECT %s.prepare_table(oid, true) FROM pg_class WHERE relname = 'first'; RESET ROLE""".formatted(Database.of(rig.config()).name()));
+                SELECT %s.prepare_table(oid, true) FROM pg_class WHERE relname = 'first'; RESET ROLE""".formatted(SourceDatabase.of(rig.config()).name()));
         long end = rig.endOfLog();
         rig.caughtUp();
         assertThat(rig.at(end).tables()).isEmpty();
@@ -117,7 +117,7 @@ class ExclusionsTest extends OnEachVersion {
         List<String> id = List.of("1");
         assertThat(rig.contents())
                 .isEqualTo(Map.of("vault", id, "backup", id, "unseen", id, "grown", id, "chips", List.of("7|8|null")));
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             assertThat(Exclusions.withheld(link).getFirst())
                     .contains("public.backup.old, public.grown.pin, public.unseen.pin, public.vault.code.");
         }

@@ -2,9 +2,9 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
@@ -65,8 +65,8 @@ class FeedTest extends OnEachVersion {
         long before = rig.settled().position().value();
         long history = rig.history();
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
-            Slot.drop(link);
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            SlotState.drop(link);
         }
         rig.startCapture();
         Eventually.until("every table has been copied again", () -> rig.history() != history);
@@ -87,7 +87,7 @@ class FeedTest extends OnEachVersion {
                 "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE u (id int)",
                 "CREATE TABLE v AS SELECT 9 AS id");
         long before = rig.settled().position().value();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Eventually.until(
                     "the slot has passed the backup",
                     () -> link.test(
@@ -98,8 +98,8 @@ class FeedTest extends OnEachVersion {
         rig.stopCapture();
         rig.restore(bucket.startsWith("emptied") ? Map.of() : backup);
         if (bucket.endsWith("without the slot")) {
-            try (Link link = Database.of(rig.config()).connect()) {
-                Slot.drop(link);
+            try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+                SlotState.drop(link);
             }
         }
         rig.sql("DELETE FROM t WHERE id = 1; DROP TABLE u, v");

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.pgsql.lexer.Quoting;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.tables.Notice;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.schema.Notice;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
@@ -127,7 +129,7 @@ class ForgeryAcrossACrashTest {
     void aForgeryFromBeforeItChangesNoAnswer() throws Exception {
         String oid = "'oid', 't'::regclass::bigint";
         String renamed = "%s.describe('t'::regclass)::jsonb || '{\"name\": \"forged\"}'"
-                .formatted(Database.of(rig.config()).name());
+                .formatted(SourceDatabase.of(rig.config()).name());
         String table = rig.query("SELECT " + renamed).getFirst();
         forge("json_build_object('kind', 'dropped', %s)::text".formatted(oid));
         forge(
@@ -162,7 +164,7 @@ class ForgeryAcrossACrashTest {
                 rig,
                 "reader",
                 "SELECT pg_logical_emit_message(true, prefix, %s) FROM %s.secret"
-                        .formatted(content, Database.of(rig.config()).name()));
+                        .formatted(content, SourceDatabase.of(rig.config()).name()));
     }
 
     private void crashAndResume() throws Exception {

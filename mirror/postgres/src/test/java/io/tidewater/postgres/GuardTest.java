@@ -9,11 +9,11 @@ import io.tidewater.base.Gauges;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.LogBound;
-import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.LogBound;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
@@ -58,7 +58,7 @@ class GuardTest extends OnEachVersion {
         List<TableSchema> tables = rig.settled().tables();
         rig.stopCapture();
         rig.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '96MB'", "SELECT pg_reload_conf()");
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             assertThatThrownBy(() -> {
                         for (int i = 0; i < 10; i++) {
                             rig.sql("INSERT INTO t DEFAULT VALUES", "SELECT pg_switch_wal()", "CHECKPOINT");
@@ -90,7 +90,7 @@ class GuardTest extends OnEachVersion {
             copy.sql(
                     "INSERT INTO t VALUES (1); ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2",
                     "CREATE TABLE later (id int); DROP PUBLICATION "
-                            + Database.of(rig.config()).name());
+                            + SourceDatabase.of(rig.config()).name());
             assertThat(copy.query("SELECT relreplident, relhastriggers FROM pg_class WHERE relname = 'later'"))
                     .containsExactly("d|f");
         }
@@ -157,10 +157,10 @@ class GuardTest extends OnEachVersion {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
         ClusterConfig forgotten =
                 ClusterConfig.generate(List.of(), Map.of("source.url", rig.url(), "source.max_backlog", "4MB"));
-        String slot = Database.of(forgotten).name();
-        try (Link link = Database.of(forgotten).connect()) {
+        String slot = SourceDatabase.of(forgotten).name();
+        try (SourceConnection link = SourceDatabase.of(forgotten).connect()) {
             Installation.install(link, forgotten);
-            Slot.createAnew(link);
+            SlotState.createAnew(link);
             try {
                 rig.start();
                 rig.sql("INSERT INTO t SELECT generate_series(1, 50000)");

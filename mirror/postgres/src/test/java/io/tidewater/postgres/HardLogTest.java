@@ -3,8 +3,8 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Programs;
@@ -68,7 +68,7 @@ class HardLogTest extends OnEachVersion {
     /** A catch-up or a copy may rightly wait for long, so no time limit would tell that its connection is gone. */
     @Test
     void aConnectionThatHearsNothingIsProbedWithinSeconds() {
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             String port = Long.toString(link.number("SELECT inet_client_port()"));
             assertThat(Programs.run(List.of("ss", "-ton", "sport", "=", port)))
                     .containsPattern("timer:\\(keepalive,[0-9.]+(sec|ms)");

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Readiness;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Readiness;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ class HarmlessTest extends OnEachVersion {
         assertThat(rig.query("TABLE detached")).containsExactly("4711");
         assertThat(postgres.client("pg_dump", rig.url().replace(TestPostgres.USER + "@", "shop@")))
                 .contains("4711")
-                .doesNotContain(Database.of(rig.config()).messagePrefix());
+                .doesNotContain(SourceDatabase.of(rig.config()).messagePrefix());
     }
 
     @Test

@@ -13,11 +13,12 @@ import io.tidewater.base.NodeReport;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
 import io.tidewater.base.Role;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Exclusions;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Trace;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Primaries;
+import io.tidewater.postgres.history.Trace;
+import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
@@ -67,7 +68,7 @@ class HistoryTest {
         primary = TestPostgres.start(version, "hot_standby_feedback = on", "min_wal_size = 32MB");
         servers.add(primary);
         rig = new MirrorRig(primary, folder);
-        mirror = Database.of(rig.config()).name();
+        mirror = SourceDatabase.of(rig.config()).name();
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 1000), 'kept'",
                 "CREATE TABLE bag AS SELECT 1 AS n");
@@ -510,7 +511,7 @@ class HistoryTest {
 
     /** What {@code postgres install} does. */
     private void overrule() {
-        try (Link link = Primaries.sole(rig.config()).connect()) {
+        try (SourceConnection link = Primaries.sole(rig.config()).connect()) {
             assertThat(Trace.overrule(link)).isTrue();
         }
     }
@@ -563,7 +564,7 @@ class HistoryTest {
             rig.startCapture();
             rig.caughtUp();
             long history = rig.history();
-            Database before = Primaries.followed(rig.config(), rig.store);
+            SourceDatabase before = Primaries.followed(rig.config(), rig.store);
             successor.promote();
             address.moveTo(successor.port());
             rig.moveTo(successor);

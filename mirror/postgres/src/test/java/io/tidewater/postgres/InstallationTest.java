@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Readiness;
-import io.tidewater.postgres.database.SlotLease;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.Readiness;
+import io.tidewater.postgres.slot.SlotLease;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
@@ -68,7 +68,7 @@ class InstallationTest extends OnEachVersion {
 
         rig.start();
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             assertThat(Installation.uninstall(link, _ -> {})).isTrue();
             assertThat(Installation.uninstall(link, _ -> {})).isFalse();
         }
@@ -82,9 +82,9 @@ class InstallationTest extends OnEachVersion {
         rig.sql("CREATE TABLE keyless (n int)");
         rig.start();
         rig.stopCapture();
-        Database database = Database.of(rig.config());
+        SourceDatabase database = SourceDatabase.of(rig.config());
         List<String> before = rig.query(FOOTPRINT);
-        try (Link link = database.connect();
+        try (SourceConnection link = database.connect();
                 Connection reader = rig.connect();
                 var statement = reader.createStatement()) {
             try (var _ = SlotLease.take(database).orElseThrow()) {
@@ -108,10 +108,10 @@ class InstallationTest extends OnEachVersion {
     @Test
     void uninstallingDropsNothingOfTheApplications() {
         rig.start();
-        String position = Database.of(rig.config()).name() + ".current_position()";
+        String position = SourceDatabase.of(rig.config()).name() + ".current_position()";
         rig.sql("CREATE VIEW seen AS SELECT #; CREATE TABLE receipts (at bigint DEFAULT #)".replace("#", position));
         List<String> before = rig.query(FOOTPRINT);
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             assertThatThrownBy(() -> Installation.uninstall(link, _ -> {}))
                     .hasMessageContainingAll("view public.seen", "column at of table public.receipts");
         }
@@ -168,7 +168,7 @@ class InstallationTest extends OnEachVersion {
 
         rig.sql("DROP TABLE theirs");
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
         }
         assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
@@ -178,7 +178,7 @@ class InstallationTest extends OnEachVersion {
     void thePublicationCannotBeNarrowedAndDisabledTriggersStopTheMirror() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)");
         rig.start();
-        String mirror = Database.of(rig.config()).name();
+        String mirror = SourceDatabase.of(rig.config()).name();
         for (String change : List.of(
                 "DROP PUBLICATION #",
                 "ALTER PUBLICATION # RENAME TO other",
@@ -213,7 +213,7 @@ class InstallationTest extends OnEachVersion {
 
     @Test
     void noSettingHidesDdl() {
-        String mirror = Database.of(rig.config()).name();
+        String mirror = SourceDatabase.of(rig.config()).name();
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 2, 3)");
         rig.start();
         rig.sql(
@@ -233,7 +233,7 @@ class InstallationTest extends OnEachVersion {
         rig.sql("""
                 ALTER EVENT TRIGGER #_table_rewrite DISABLE; ALTER TABLE t ALTER v TYPE int USING v * 10;
                 ALTER EVENT TRIGGER #_table_rewrite ENABLE ALWAYS; INSERT INTO t VALUES (2, 2)
-                """.replace("#", Database.of(rig.config()).name()));
+                """.replace("#", SourceDatabase.of(rig.config()).name()));
         Eventually.until("the table is copied again", () -> {
             Snapshot mirror = rig.published();
             List<String> rows = MirrorRig.rows(mirror, MirrorRig.table(mirror, "t"));
@@ -266,7 +266,7 @@ class InstallationTest extends OnEachVersion {
     @Test
     void aRestoreMayDropWhatCaptureIsJustWriting() throws Exception {
         rig.install();
-        String schema = Database.of(rig.config()).name();
+        String schema = SourceDatabase.of(rig.config()).name();
         try (Connection capture = rig.connect();
                 Connection restore = rig.connect();
                 var writing = capture.createStatement();

@@ -11,13 +11,15 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
-import io.tidewater.postgres.database.ChoiceHistory;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Exclusions;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Readiness;
-import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.install.ChoiceHistory;
+import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.Readiness;
+import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestNodes;
@@ -144,7 +146,7 @@ class LastingExclusionsTest extends OnEachVersion {
                 () -> rig.settled().database().toString().contains("keys_old")
                         || rig.contents().containsKey("keys_old"));
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
         }
         rig.sql(
@@ -178,7 +180,7 @@ class LastingExclusionsTest extends OnEachVersion {
                         .anyMatch(entry -> entry.contains("public.doors") && entry.contains("last_column")));
         rig.stopCapture();
         if (uninstalls) {
-            try (Link link = Database.of(rig.config()).connect()) {
+            try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
                 Installation.uninstall(link, _ -> {});
             }
         }
@@ -213,7 +215,7 @@ class LastingExclusionsTest extends OnEachVersion {
         // One server never repeats an oid so soon, so the record is made to read as it would on another.
         rig.sql(
                 "SELECT %1$s.keep('remembered', regexp_replace(%1$s.remembered()::text, '\\m%2$s\\M', 'sales'::regclass::oid::text, 'g')::jsonb)"
-                        .formatted(Database.of(rig.config()).name(), formerOid));
+                        .formatted(SourceDatabase.of(rig.config()).name(), formerOid));
         rig.startCapture();
 
         assertThat(contentsOnceServing()).isEqualTo(Map.of("sales", ID));
@@ -259,12 +261,13 @@ class LastingExclusionsTest extends OnEachVersion {
         String catalog = Json.text(new CatalogStore(Environment.SYSTEM, rig.store)
                 .load(Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())
                         .catalog()));
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
             rig.sql("DROP TABLE users; CREATE TABLE users (legacy text, id int, city text)");
             rig.install();
             String stored = hasRecord ? catalog : catalog.replace('"' + Exclusions.RECORD + '.', "\"other.");
-            Exclusions.recall(link, rig.config(), Json.parse(stored.getBytes(UTF_8), Catalog.Stored.class), false);
+            Exclusions.recall(
+                    link, rig.config(), Json.parse(stored.getBytes(UTF_8), MirrorCatalog.Stored.class), false);
             assertThat(Exclusions.withheld(link)).singleElement().asString().contains(": public.users.legacy.");
 
             // Without a record, there may have been a file from before the exclusion.
@@ -313,7 +316,7 @@ class LastingExclusionsTest extends OnEachVersion {
                 "CREATE TABLE keys_part AS SELECT 1 AS id; ALTER TABLE open ATTACH PARTITION keys_part DEFAULT");
         rig.startCapture();
         assertThat(contentsOnceServing()).isEqualTo(Map.of("plain", ID));
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             assertThat(Exclusions.withheld(link).getFirst())
                     .contains("public.later, public.open, public.pay_1, public.pay_2, public.renamed.");
         }
@@ -393,7 +396,7 @@ class LastingExclusionsTest extends OnEachVersion {
         assertThatThrownBy(rig::install).hasMessageContaining("may be an old one");
 
         rig.restore(newer); // Only the mirror knows.
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
         }
         rig.install();
@@ -433,7 +436,7 @@ class LastingExclusionsTest extends OnEachVersion {
             rig.install();
 
             Eventually.until("it has the lease", () -> catchThrowable(resume) == null || !second.isStandingBy());
-            try (Link link = Database.of(rig.config()).connect()) {
+            try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
                 assertThat(ChoiceHistory.inDatabase(link).present()).isEqualTo(Exclusions.choice(rig.config()));
             }
         }
@@ -466,7 +469,7 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.set("source.exclude_tables", "pa*");
         String[] refusals = {"lacks '*.ssn'", "lacks 'pay*'"};
         assertThatThrownBy(rig::install).hasMessageContainingAll(refusals); // By the database's record.
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
         }
         rig.install();
@@ -487,7 +490,7 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     private boolean awaitsRestart() {
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             return Exclusions.awaitRestart(link, rig.config());
         }
     }

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -334,7 +334,7 @@ class MigrationTest extends OnEachVersion {
 
     @Test
     void manyDifferentNamesTakeFewScansOfTheCatalogAndAreStillChecked() {
-        String own = Database.of(rig.config()).name();
+        String own = SourceDatabase.of(rig.config()).name();
         rig.set("source.audit_interval", "1h");
         rig.sql(
                 "CREATE TABLE one (id serial PRIMARY KEY, r regclass); CREATE TABLE several (r regtype[]); CREATE SCHEMA s");
@@ -364,7 +364,7 @@ class MigrationTest extends OnEachVersion {
     @Test
     @KnownBug(value = "Nothing tells when a role got its name", failsWith = "_former")
     void aNewRoleWhoseNameAnotherTakesIsFollowed() {
-        String role = Database.of(rig.config()).name() + "_taken";
+        String role = SourceDatabase.of(rig.config()).name() + "_taken";
         rig.set("source.audit_interval", "1h");
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, who regrole)");
         rig.start();
@@ -558,7 +558,7 @@ class MigrationTest extends OnEachVersion {
         }
         rig.tick();
         rig.sql("SELECT %s.prepare_table('p'::regclass, true)"
-                .formatted(Database.of(rig.config()).name()));
+                .formatted(SourceDatabase.of(rig.config()).name()));
         rig.startCapture();
         rig.sql("UPDATE p SET v = 1");
         rig.assertMirrored();
@@ -583,7 +583,7 @@ class MigrationTest extends OnEachVersion {
         rig.start();
         rig.settled();
         rig.expectRepairs();
-        String alter = "ALTER PUBLICATION " + Database.of(rig.config()).name();
+        String alter = "ALTER PUBLICATION " + SourceDatabase.of(rig.config()).name();
         rig.unannounced("# DROP TABLE t; UPDATE t SET c = 2; # ADD TABLE t".replace("#", alter));
         rig.assertMirrored();
     }
@@ -593,7 +593,7 @@ class MigrationTest extends OnEachVersion {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
         rig.start();
         rig.settled();
-        String alter = "ALTER PUBLICATION " + Database.of(rig.config()).name();
+        String alter = "ALTER PUBLICATION " + SourceDatabase.of(rig.config()).name();
         rig.unannounced("# SET (publish = ''); UPDATE t SET c = 3; # SET (publish = 'insert, update, delete, truncate')"
                 .replace("#", alter));
         rig.assertMirrored();

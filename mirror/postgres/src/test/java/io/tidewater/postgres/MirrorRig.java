@@ -18,12 +18,14 @@ import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.CopyProgress;
 import io.tidewater.postgres.copy.SourceDigests;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.Primaries;
+import io.tidewater.postgres.install.Installation;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
@@ -142,7 +144,7 @@ final class MirrorRig implements AutoCloseable {
     }
 
     void install() {
-        try (Link link = Database.of(config).connect()) {
+        try (SourceConnection link = SourceDatabase.of(config).connect()) {
             Installation.install(link, config);
         }
     }
@@ -306,7 +308,7 @@ final class MirrorRig implements AutoCloseable {
     /** Runs DDL that the event triggers take for their own, and so keep from the log. */
     void unannounced(String ddl) {
         sql("SELECT %s.begin_own_ddl(); %s; SELECT %1$s.end_own_ddl(current_setting('%1$s.own_ddl')::tid)"
-                .formatted(Database.of(config).name(), ddl));
+                .formatted(SourceDatabase.of(config).name(), ddl));
     }
 
     /** Makes changes that the stream does not bring, and wipes out the trace that this leaves. */
@@ -314,7 +316,7 @@ final class MirrorRig implements AutoCloseable {
         sql("""
                 UPDATE pg_publication SET pubinsert = false, pubupdate = false, pubdelete = false; %s;
                 UPDATE pg_publication SET pubinsert = true, pubupdate = true, pubdelete = true;
-                SELECT %s.keep('triggers_as_installed', %2$s.trigger_versions())""".formatted(changes, Database.of(config).name()));
+                SELECT %s.keep('triggers_as_installed', %2$s.trigger_versions())""".formatted(changes, SourceDatabase.of(config).name()));
     }
 
     /** The mirror once it holds every commit so far, and every table can be read. */
@@ -452,7 +454,7 @@ final class MirrorRig implements AutoCloseable {
             gate.open();
         }
         connection.close();
-        try (Link link = Database.of(config).connect()) {
+        try (SourceConnection link = SourceDatabase.of(config).connect()) {
             Installation.uninstall(link, _ -> {});
         }
     }

@@ -6,10 +6,10 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.objects.ObjectStore;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
@@ -53,8 +53,8 @@ class MistypedSettingsTest extends OnEachVersion {
         assertThat(firstWord(new MemoryStore())).contains("pg_drop_replication_slot");
 
         rig.store.list("", "", 10_000).forEach(object -> rig.store.delete(object.key()));
-        try (Link link = Database.of(rig.config()).connect()) {
-            Slot.drop(link);
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            SlotState.drop(link);
             rig.startCapture();
             Eventually.until("the copy is done", () -> rig.report().serving());
             assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1")));

@@ -3,7 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
-import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.schema.TableSchema;
@@ -156,7 +156,7 @@ class OpenTransactionsTest extends OnEachVersion {
         rig.sql("""
                 CREATE OR REPLACE FUNCTION #.emit(message json) RETURNS void LANGUAGE sql AS $$
                   SELECT pg_logical_emit_message(true, #.message_prefix(), convert_to(message::text, 'UTF8'))
-                $$""".replace("#", Database.of(rig.config()).name()));
+                $$""".replace("#", SourceDatabase.of(rig.config()).name()));
         try (var session = new Session()) {
             session.stream(insert("t", 1, 3000), "SAVEPOINT a; DROP TABLE bag", insert("t", 3001, 6000));
             session.run("ROLLBACK TO a; COMMIT");

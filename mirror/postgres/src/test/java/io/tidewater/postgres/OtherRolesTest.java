@@ -3,7 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import java.sql.Connection;
@@ -80,7 +80,7 @@ class OtherRolesTest extends OnEachVersion {
         Roles.install(rig, false);
         as("owner", "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)");
         rig.start();
-        String prefix = Database.of(rig.config()).messagePrefix();
+        String prefix = SourceDatabase.of(rig.config()).messagePrefix();
         for (String mark :
                 List.of("'(0,1)'", "encode(sha256(convert_to('%s' || pg_current_xact_id(), 'UTF8')), 'hex')")) {
             as(
@@ -201,6 +201,6 @@ class OtherRolesTest extends OnEachVersion {
     }
 
     private String named(String sql) {
-        return sql.replace("#", Database.of(rig.config()).name());
+        return sql.replace("#", SourceDatabase.of(rig.config()).name());
     }
 }

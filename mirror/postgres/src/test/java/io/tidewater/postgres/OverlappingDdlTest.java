@@ -3,7 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -206,7 +206,7 @@ class OverlappingDdlTest extends OnEachVersion {
             rig.sql("ALTER TABLE t ALTER a SET DEFAULT 0");
             // Capture describes this one first, and waits for it.
             rig.sql("SELECT %s.emit(json_build_object('kind', 'doubted', 'oid', 'locked'::regclass::bigint))"
-                    .formatted(Database.of(rig.config()).name()));
+                    .formatted(SourceDatabase.of(rig.config()).name()));
             rig.awaitProblem("Waiting for a lock");
             old.createStatement()
                     .execute("ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b");
@@ -235,7 +235,7 @@ class OverlappingDdlTest extends OnEachVersion {
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
                 rig.sql("SELECT %s.emit(json_build_object('kind', 'rewritten', 'oid', 't'::regclass::bigint))"
-                        .formatted(Database.of(rig.config()).name()));
+                        .formatted(SourceDatabase.of(rig.config()).name()));
                 rig.awaitProblem("Copying public.t: waiting");
                 rig.caughtUp();
                 Eventually.until("the table is copied", () -> {
@@ -349,7 +349,7 @@ class OverlappingDdlTest extends OnEachVersion {
 
     private void doubt(String table) {
         rig.sql("SELECT %s.emit(json_build_object('kind', 'doubted', 'oid', '%s'::regclass::bigint))"
-                .formatted(Database.of(rig.config()).name(), table));
+                .formatted(SourceDatabase.of(rig.config()).name(), table));
     }
 
     private boolean isReadableWithTwoColumns(String name) {

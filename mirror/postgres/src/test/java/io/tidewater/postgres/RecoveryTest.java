@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.capture.ResumeRequest;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.RestartPoints;
-import io.tidewater.postgres.database.Slot;
-import io.tidewater.postgres.stream.SlotReader;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.slot.RestartPoints;
+import io.tidewater.postgres.slot.SlotReader;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -176,17 +176,17 @@ class RecoveryTest extends OnEachVersion {
     @Test
     void markingARestartPointLeavesNoSlotBehind() {
         rig.start();
-        String slot = Database.of(rig.config()).name();
-        try (Link link = Database.of(rig.config()).connect()) {
+        String slot = SourceDatabase.of(rig.config()).name();
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             var points = new RestartPoints(link);
             rig.sql("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 70000000))");
-            long end = Slot.endOfLog(link);
+            long end = SlotState.endOfLog(link);
             points.mark(end);
             assertThat(rig.query("SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"))
                     .containsExactly(slot);
             Eventually.until(
                     "the restart point has passed the filler",
-                    () -> Slot.find(link).orElseThrow().restartPoint() > end - 1_000_000);
+                    () -> SlotState.find(link).orElseThrow().restartPoint() > end - 1_000_000);
         }
     }
 
@@ -196,7 +196,7 @@ class RecoveryTest extends OnEachVersion {
             rig.sql("SELECT pg_sleep(0.5)", """
                     SELECT pg_logical_emit_message(false, 'filler', repeat('x', least((pg_current_wal_lsn() - restart_lsn) / 2, 32000000)::int))
                     FROM pg_replication_slots WHERE slot_name = '%s'""".formatted(
-                            Database.of(rig.config()).name()));
+                            SourceDatabase.of(rig.config()).name()));
             writeBurst();
             return reached.getAsBoolean();
         });
@@ -226,8 +226,8 @@ class RecoveryTest extends OnEachVersion {
         rig.start();
         rig.stopCapture();
         long from;
-        try (Link link = Database.of(rig.config()).connect()) {
-            from = Slot.createAnew(link);
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            from = SlotState.createAnew(link);
         }
         rig.sql("INSERT INTO history SELECT i, repeat('x', 2500) FROM generate_series(1, %d) i".formatted(rows));
         assertThat(rig.endOfLog() - from).isLessThan(12 << 20);
@@ -240,7 +240,7 @@ class RecoveryTest extends OnEachVersion {
             }
             committed.set(message[offset] == 'C' && !ids.isEmpty());
         };
-        try (var reader = new SlotReader(rig.config(), Database.of(rig.config()), from, true)) {
+        try (var reader = new SlotReader(rig.config(), SourceDatabase.of(rig.config()), from, true)) {
             reader.streamAfter(Long.MAX_VALUE);
             reader.start();
             Eventually.until("a quarter has come", () -> {
@@ -265,13 +265,13 @@ class RecoveryTest extends OnEachVersion {
         rig.start();
         rig.stopCapture();
         long from;
-        try (Link link = Database.of(rig.config()).connect()) {
-            from = Slot.createAnew(link);
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            from = SlotState.createAnew(link);
             rig.sql("INSERT INTO history VALUES (1, 0)");
-            Slot.createAnew(link);
+            SlotState.createAnew(link);
         }
         rig.sql("INSERT INTO history VALUES (2, 0)");
-        try (var reader = new SlotReader(rig.config(), Database.of(rig.config()), from, true)) {
+        try (var reader = new SlotReader(rig.config(), SourceDatabase.of(rig.config()), from, true)) {
             reader.start();
             assertThatThrownBy(() -> Eventually.until(
                             "the stream brings something", () -> reader.queue().poll(Duration.ZERO, (_, _) -> {}) > 0))
@@ -321,7 +321,7 @@ class RecoveryTest extends OnEachVersion {
         rig.awaitProblem("Copying public.wide");
         String leaseHolder =
                 "SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND classid::bigint = (hashtextextended('%s', 0) >> 32) & 4294967295"
-                        .formatted(Database.of(rig.config()).name());
+                        .formatted(SourceDatabase.of(rig.config()).name());
         List<String> before = rig.query(leaseHolder);
 
         rig.sql(
@@ -359,7 +359,7 @@ class RecoveryTest extends OnEachVersion {
         // A real lock would also hold up the making of the slot.
         rig.sql("""
                 CREATE OR REPLACE FUNCTION %s.lock_view(target oid, alone boolean) RETURNS void LANGUAGE plpgsql
-                AS $$ BEGIN IF target = 'public.v7'::regclass THEN RAISE lock_not_available; END IF; END $$""".formatted(Database.of(rig.config()).name()));
+                AS $$ BEGIN IF target = 'public.v7'::regclass THEN RAISE lock_not_available; END IF; END $$""".formatted(SourceDatabase.of(rig.config()).name()));
         rig.startCapture();
         Eventually.until("the new copy is published", () -> rig.history() != history);
         assertThat(SourceView.all(rig.published().database()))

@@ -10,10 +10,11 @@ import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
 import io.tidewater.capture.ResumeRequest;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Slot;
-import io.tidewater.postgres.database.SlotLease;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.slot.SlotLease;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
@@ -34,10 +35,10 @@ class SecondNodeTest extends OnEachVersion {
         rig.start();
         List<TableSchema> tables = rig.settled().tables();
         SourceCursor old = cursor().orElseThrow();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Eventually.until(
                     "the slot has moved on",
-                    () -> Slot.find(link).orElseThrow().confirmed()
+                    () -> SlotState.find(link).orElseThrow().confirmed()
                             > old.position().value());
         }
         rig.stopCapture();
@@ -72,12 +73,12 @@ class SecondNodeTest extends OnEachVersion {
         rig.start();
         List<String> keys = rig.query(
                 "SELECT classid::bigint << 32 | objid::bigint FROM pg_locks WHERE locktype = 'advisory' AND classid::bigint = (hashtextextended('%s', 0) >> 32) & 4294967295"
-                        .formatted(Database.of(rig.config()).name()));
+                        .formatted(SourceDatabase.of(rig.config()).name()));
         assertThat(keys).isNotEmpty();
         rig.stopCapture();
         ClusterConfig asSquatter =
                 rig.config().withSettings(Map.of("source.url", rig.url().replace("postgres@", "squatter@")));
-        try (Link squatter = Database.of(asSquatter).connect()) {
+        try (SourceConnection squatter = SourceDatabase.of(asSquatter).connect()) {
             keys.forEach(key -> squatter.update("SELECT pg_advisory_lock(?::bigint)", key));
             rig.sql("INSERT INTO t VALUES (1)");
             rig.startCapture();
@@ -90,7 +91,7 @@ class SecondNodeTest extends OnEachVersion {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
         rig.start();
         rig.stopCapture();
-        try (SlotLease lease = SlotLease.take(Database.of(rig.config())).orElseThrow()) {
+        try (SlotLease lease = SlotLease.take(SourceDatabase.of(rig.config())).orElseThrow()) {
             Thread.getAllStackTraces().keySet().stream()
                     .filter(thread -> thread.getName().equals("postgres-lease"))
                     .forEach(Thread::interrupt);

@@ -2,7 +2,7 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;

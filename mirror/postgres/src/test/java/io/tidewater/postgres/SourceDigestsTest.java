@@ -3,8 +3,8 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.SourceDigests;
-import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.util.Map;
@@ -32,7 +32,7 @@ class SourceDigestsTest extends OnEachVersion {
         rig.start();
         Snapshot before = rig.assertMirrored();
 
-        try (SourceDigests source = SourceDigests.take(rig.config(), Database.of(rig.config()))) {
+        try (SourceDigests source = SourceDigests.take(rig.config(), SourceDatabase.of(rig.config()))) {
             changes.values().forEach(rig::sql);
             rig.sql("INSERT INTO written SELECT generate_series(1, 1000), 's'", "VACUUM ANALYZE written");
 

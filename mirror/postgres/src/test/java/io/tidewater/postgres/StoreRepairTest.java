@@ -7,6 +7,8 @@ import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.history.StoreRepair;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Position;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Readiness;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
@@ -145,7 +145,7 @@ class StreamTest extends OnEachVersion {
                 "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
                 "CREATE TABLE \"Copy?\" AS SELECT id, v AS \"v?\" FROM t",
                 "ALTER PUBLICATION %s DROP TABLE t; UPDATE t SET v = 0"
-                        .formatted(Database.of(rig.config()).name()),
+                        .formatted(SourceDatabase.of(rig.config()).name()),
                 "CREATE TABLE part (a int); CREATE TABLE whole (p part[]); INSERT INTO whole VALUES ('{(1)}'); ALTER TABLE part ADD b int",
                 "ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 1",
                 "DROP TYPE mood CASCADE",
@@ -296,7 +296,7 @@ class StreamTest extends OnEachVersion {
         rig.start();
         assertStreamed(
                 "SELECT pg_logical_emit_message(true, '%s', json_build_object('kind', 'dropped', 'oid', 't'::regclass::bigint)::text)"
-                        .formatted(Database.of(rig.config()).name()));
+                        .formatted(SourceDatabase.of(rig.config()).name()));
     }
 
     private void assertStreamed(String... transactions) {

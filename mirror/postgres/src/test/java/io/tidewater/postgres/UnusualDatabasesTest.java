@@ -3,7 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Position;
-import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.ColumnType;
@@ -83,7 +83,7 @@ class UnusualDatabasesTest extends OnEachVersion {
                   IF current_query() ~ 'holds_rows' THEN PERFORM pg_advisory_xact_lock_shared(1); END IF;
                   RETURN true;
                 END $$""".formatted(
-                        Database.of(rig.config()).name()));
+                        SourceDatabase.of(rig.config()).name()));
         awaitHeldLook();
         // A new namesake spares the next look its rest.
         rig.sql("CREATE SCHEMA news CREATE SEQUENCE t", "SELECT pg_advisory_unlock(1), pg_advisory_lock(1)");

@@ -11,10 +11,12 @@ import io.tidewater.base.Json;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.objects.CreateResult;
-import io.tidewater.postgres.database.Announcer;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.install.Announcer;
+import io.tidewater.postgres.install.Installation;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
@@ -75,7 +77,7 @@ class UpgradeTest extends OnEachVersion {
                 .containsExactly("bag", "later", "p", "p1", "p2", "t");
 
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             Installation.uninstall(link, _ -> {});
         }
         assertThat(rig.query("SELECT relname, relreplident FROM pg_class WHERE relname IN ('t', 'bag')"))
@@ -179,8 +181,8 @@ class UpgradeTest extends OnEachVersion {
         rig.start();
         List<Integer> ids = ids();
         rig.stopCapture();
-        Database database = Database.of(rig.config());
-        try (Link link = database.connect()) {
+        SourceDatabase database = SourceDatabase.of(rig.config());
+        try (SourceConnection link = database.connect()) {
             link.run(link.named("""
                     BEGIN; DROP FUNCTION @mirror@.on_ddl CASCADE; DROP SCHEMA @mirror@ CASCADE;
                     ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO stranger;
@@ -215,7 +217,7 @@ class UpgradeTest extends OnEachVersion {
     void ddlCountsWhileTheThirdReleaseHasItsFunctionsBack() throws IOException {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2)");
         rig.start();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             link.run(link.named(
                     "BEGIN; %s COMMENT ON SCHEMA @mirror@ IS 'Another script'; COMMIT".formatted(script("0.3.0"))));
         }
@@ -307,8 +309,8 @@ class UpgradeTest extends OnEachVersion {
 
     /** In one transaction, so that the slot finds a publication at every place in the log. */
     private void replaceWith(String release) throws IOException {
-        Database database = Database.of(rig.config());
-        try (Link link = database.connect()) {
+        SourceDatabase database = SourceDatabase.of(rig.config());
+        try (SourceConnection link = database.connect()) {
             link.run(link.named("""
                     BEGIN; SET LOCAL tidewater.preparing = on; DROP FUNCTION @mirror@.on_ddl CASCADE;
                     DROP SCHEMA @mirror@ CASCADE; ALTER PUBLICATION @mirror@ DROP TABLE public.p;
@@ -334,7 +336,7 @@ class UpgradeTest extends OnEachVersion {
             rig.startCapture();
             Eventually.until(
                     "capture serves beside the dump", () -> rig.report().serving());
-            try (Link link = Database.of(rig.config()).connect()) {
+            try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
                 var _ = new Announcer(link, _ -> {}); // It gives the link short waits for locks.
                 Installation.endListing(link, table -> fail("It waits for " + table));
             }

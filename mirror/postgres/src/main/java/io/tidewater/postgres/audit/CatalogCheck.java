@@ -1,10 +1,10 @@
 package io.tidewater.postgres.audit;
 
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.read.OwnerSession;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,7 +22,7 @@ final class CatalogCheck {
     private long checkedThrough;
 
     /** @param known by oid */
-    List<Finding> next(Link link, NavigableMap<Long, MirroredTable> known) {
+    List<Finding> next(SourceConnection link, NavigableMap<Long, MirroredTable> known) {
         List<Long> present = link.query("""
                 SELECT oid::bigint FROM pg_class WHERE oid > ?::oid AND oid >= 16384 AND relkind IN ('r', 'p')
                   AND NOT relispartition AND relpersistence = 'p' ORDER BY oid LIMIT ?""", row -> row.getLong(1), checkedThrough, TABLES_AT_A_TIME);

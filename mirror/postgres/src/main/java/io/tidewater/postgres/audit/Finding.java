@@ -1,6 +1,6 @@
 package io.tidewater.postgres.audit;
 
-import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.schema.MirroredTable;
 import java.util.Optional;
 
 /**

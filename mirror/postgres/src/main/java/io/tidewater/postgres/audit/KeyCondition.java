@@ -6,8 +6,8 @@ import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.SourceColumn;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceColumn;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import java.time.ZoneOffset;
@@ -20,7 +20,7 @@ final class KeyCondition {
     private KeyCondition() {}
 
     /** @param indexes of the key's columns */
-    static String matching(MirroredTable table, List<Integer> indexes, Collection<Row> keys) {
+    static String matching(MirroredTable table, List<Integer> indexes, Collection<ComparedRow> keys) {
         return keys.stream()
                 .map(key -> Streams.zip(
                                 indexes.stream(),

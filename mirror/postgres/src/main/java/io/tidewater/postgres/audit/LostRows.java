@@ -2,7 +2,7 @@ package io.tidewater.postgres.audit;
 
 import com.google.common.base.Suppliers;
 import io.tidewater.base.Environment;
-import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.state.LostTables;
 import java.time.Duration;
 import java.util.List;
@@ -15,11 +15,11 @@ final class LostRows {
 
     private final Environment environment;
     private final Supplier<LostTables> lostTables;
-    private final Catalog catalog;
+    private final MirrorCatalog catalog;
     private CompletableFuture<List<Integer>> answer = CompletableFuture.completedFuture(List.of());
     private long dueNanos;
 
-    LostRows(Environment environment, Auditor.Mirror mirror, Catalog catalog) {
+    LostRows(Environment environment, SourceAuditor.Mirror mirror, MirrorCatalog catalog) {
         this.environment = environment;
         this.lostTables = Suppliers.memoize(() -> mirror.open().lostTables());
         this.catalog = catalog;

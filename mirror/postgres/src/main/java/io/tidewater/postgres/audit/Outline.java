@@ -6,10 +6,10 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.tables.SourceColumn;
-import io.tidewater.postgres.tables.SourceTable;
-import io.tidewater.postgres.tables.Ties;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.schema.LogTies;
+import io.tidewater.postgres.schema.SourceColumn;
+import io.tidewater.postgres.schema.SourceTable;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 record Outline(
         int lastColumnNumber,
         long generationStamp,
-        Ties ties,
+        LogTies ties,
         List<Integer> key,
         Map<Long, Long> files,
         Map<Long, Long> makers,
@@ -55,7 +55,7 @@ record Outline(
     record Column(String name, long type, int typmod, long stamp) {}
 
     /** By oid, those of these tables that still exist. */
-    static Map<Long, Outline> of(Link link, List<SourceTable> tables) {
+    static Map<Long, Outline> of(SourceConnection link, List<SourceTable> tables) {
         Map<Long, Outline> outlines = new HashMap<>();
         link.query(
                         """

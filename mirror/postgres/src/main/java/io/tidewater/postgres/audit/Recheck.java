@@ -2,12 +2,12 @@ package io.tidewater.postgres.audit;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Position;
+import io.tidewater.postgres.connection.SourceConnections;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.copy.SourceDigests;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Links;
-import io.tidewater.postgres.tables.Catalog;
-import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compares all rows of each {@linkplain Catalog#unproven unproven} table with the source's, once, on a thread of its own. */
+/** Compares all rows of each {@linkplain MirrorCatalog#unproven unproven} table with the source's, once, on a thread of its own. */
 final class Recheck implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Recheck.class);
 
@@ -36,10 +36,10 @@ final class Recheck implements AutoCloseable {
     private record Verdict(MirroredTable table, boolean same) {}
 
     private final ClusterConfig config;
-    private final Catalog catalog;
+    private final MirrorCatalog catalog;
     private final Copier.Requests requests;
-    private final Auditor.Mirror mirror;
-    private final Links links;
+    private final SourceAuditor.Mirror mirror;
+    private final SourceConnections links;
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("postgres-recheck").factory());
 
@@ -47,12 +47,17 @@ final class Recheck implements AutoCloseable {
     private long doubtsBeforeRound;
     private volatile long dueNanos = System.nanoTime();
 
-    Recheck(ClusterConfig config, Database database, Catalog catalog, Copier.Requests requests, Auditor.Mirror mirror) {
+    Recheck(
+            ClusterConfig config,
+            SourceDatabase database,
+            MirrorCatalog catalog,
+            Copier.Requests requests,
+            SourceAuditor.Mirror mirror) {
         this.config = config;
         this.catalog = catalog;
         this.requests = requests;
         this.mirror = mirror;
-        this.links = new Links(database);
+        this.links = new SourceConnections(database);
     }
 
     /** On capture's thread, at the end of a transaction. */

@@ -2,16 +2,16 @@ package io.tidewater.postgres.audit;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.copy.Copier;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.read.Leaf;
+import io.tidewater.postgres.read.OpenWriters;
 import io.tidewater.postgres.read.OwnerSession;
-import io.tidewater.postgres.read.SourceSnapshot;
 import io.tidewater.postgres.read.TableChanged;
-import io.tidewater.postgres.read.Writers;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.UnfitValueException;
+import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.rows.UnfitValueException;
+import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compares {@link Sample}s of a few tables at a time, going round all of them. */
+/** Compares {@link RowSample}s of a few tables at a time, going round all of them. */
 final class RowCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RowCheck.class);
     private static final String TOO_SLOW = "PostgreSQL takes too long to read a sample.";
@@ -40,7 +40,7 @@ final class RowCheck {
     /** For each table. It ends a lookup that no file's bounds can narrow. */
     private static final Duration SCAN_BUDGET = Duration.ofSeconds(3);
 
-    private final Auditor.Mirror mirror;
+    private final SourceAuditor.Mirror mirror;
     private final Copier.Requests requests;
     private final RandomGenerator random = RandomGenerator.getDefault();
     private final LongAdder comparedRows;
@@ -49,7 +49,7 @@ final class RowCheck {
     private long deadlineNanos;
     private long waitedNanos;
 
-    RowCheck(Auditor.Mirror mirror, Copier.Requests requests, LongAdder comparedRows, Misses misses) {
+    RowCheck(SourceAuditor.Mirror mirror, Copier.Requests requests, LongAdder comparedRows, Misses misses) {
         this.misses = misses;
         this.mirror = mirror;
         this.requests = requests;
@@ -62,7 +62,8 @@ final class RowCheck {
     }
 
     /** @param tables by oid, those that can be read at the position */
-    List<Finding> next(Link link, OwnerSession session, NavigableMap<Long, MirroredTable> tables, long position) {
+    List<Finding> next(
+            SourceConnection link, OwnerSession session, NavigableMap<Long, MirroredTable> tables, long position) {
         waitedNanos = 0;
         misses.keepOnly(tables.values().stream().map(MirroredTable::id).collect(Collectors.toSet()));
         List<MirroredTable> due = Stream.concat(
@@ -80,17 +81,17 @@ final class RowCheck {
         if (before == null) {
             return List.of();
         }
-        List<Sample> samples = new ArrayList<>();
+        List<RowSample> samples = new ArrayList<>();
         for (MirroredTable table : withoutWriters(link, due)) {
             if (before.tables().contains(table.schema())) {
                 attempt(table, () -> {
-                    var sample = new Sample(table, before, random, this::checkBudget);
+                    var sample = new RowSample(table, before, random, this::checkBudget);
                     sample.take(session, Leaf.of(link, table.source().leaves()));
                     samples.add(sample);
                 });
             }
         }
-        long end = mirror.positionOf(SourceSnapshot.of(link).endOfLog());
+        long end = mirror.positionOf(VisibleTransactions.of(link).endOfLog());
         requests.tick();
         List<Finding> findings = new ArrayList<>();
         await(reader, end)
@@ -105,10 +106,10 @@ final class RowCheck {
         return findings;
     }
 
-    /** Those whose present {@link Writers} end soon. The others are left for their next turn. */
-    private List<MirroredTable> withoutWriters(Link link, List<MirroredTable> tables) {
-        List<Writers> writers = tables.stream()
-                .map(table -> new Writers(link, table.source().leaves()))
+    /** Those whose present {@link OpenWriters} end soon. The others are left for their next turn. */
+    private List<MirroredTable> withoutWriters(SourceConnection link, List<MirroredTable> tables) {
+        List<OpenWriters> writers = tables.stream()
+                .map(table -> new OpenWriters(link, table.source().leaves()))
                 .toList();
         for (int poll = 0; poll < WRITER_POLLS && !writers.stream().allMatch(it -> it.haveEnded(link)); poll++) {
             Environment.SYSTEM.sleep(WRITER_POLL);

@@ -6,14 +6,14 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.copy.Copier;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Receipts;
-import io.tidewater.postgres.database.Slot;
-import io.tidewater.postgres.tables.Catalog;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.SourceTable;
-import io.tidewater.postgres.tables.WrittenNames;
+import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.rows.WrittenNames;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.postgres.slot.SlotState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -48,7 +48,7 @@ final class UnseenDdl {
     private static final long VIEWS = 3;
     private static final long REGCLASS = 2205;
 
-    private final Catalog catalog;
+    private final MirrorCatalog catalog;
     private final Receipts receipts;
     private final Copier.Requests requests;
     private final BiConsumer<MirroredTable, String> onDamage;
@@ -66,7 +66,10 @@ final class UnseenDdl {
     private long restedNanos = System.nanoTime();
 
     UnseenDdl(
-            Catalog catalog, Receipts receipts, Copier.Requests requests, BiConsumer<MirroredTable, String> onDamage) {
+            MirrorCatalog catalog,
+            Receipts receipts,
+            Copier.Requests requests,
+            BiConsumer<MirroredTable, String> onDamage) {
         this.catalog = catalog;
         this.receipts = receipts;
         this.requests = requests;
@@ -100,8 +103,8 @@ final class UnseenDdl {
     /** The oids of the tables that may have changed since the last look. */
     private Set<Long> look(long endOfCommit) {
         Environment.SYSTEM.sleep(Duration.ofNanos(Math.max(0, restedNanos - System.nanoTime())));
-        Link link = receipts.link();
-        lookedThrough = Slot.endOfLog(link);
+        SourceConnection link = receipts.link();
+        lookedThrough = SlotState.endOfLog(link);
         long start = System.nanoTime();
         Map.Entry<Long, String> seen = link.one(
                 "SELECT sum(version), pg_current_snapshot()::text FROM @mirror@.versions()",

@@ -7,10 +7,10 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.copy.Copier;
-import io.tidewater.postgres.database.Receipts;
-import io.tidewater.postgres.tables.Catalog;
-import io.tidewater.postgres.tables.Notice;
-import io.tidewater.postgres.tables.Sightings;
+import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.Notice;
+import io.tidewater.postgres.schema.Sightings;
 import io.tidewater.table.schema.SourceView;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +36,7 @@ final class UnseenObjects {
         }
     }
 
-    private final Catalog catalog;
+    private final MirrorCatalog catalog;
     private final Receipts receipts;
     private final Copier.Requests requests;
     private final NameCheck check;
@@ -44,7 +44,7 @@ final class UnseenObjects {
     /** By type, the look since which it has been refilled for a value. That covers all the log which the look serves. */
     private final Map<Long, Long> refilledAfter = new HashMap<>();
 
-    UnseenObjects(Catalog catalog, Receipts receipts, Copier.Requests requests) {
+    UnseenObjects(MirrorCatalog catalog, Receipts receipts, Copier.Requests requests) {
         this.catalog = catalog;
         this.receipts = receipts;
         this.requests = requests;

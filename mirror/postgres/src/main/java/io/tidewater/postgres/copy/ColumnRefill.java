@@ -1,8 +1,8 @@
 package io.tidewater.postgres.copy;
 
-import io.tidewater.postgres.read.TableReader;
-import io.tidewater.postgres.tables.MirrorWriter;
-import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.read.SourceTableReader;
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
@@ -27,7 +27,7 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
     private RowKey key;
     private boolean giving;
 
-    ColumnRefill(Workshop workshop, MirroredTable table) {
+    ColumnRefill(CopyResources workshop, MirroredTable table) {
         super(workshop, table.id());
         this.changed = new GivenKeys(workshop.keys);
         this.generation = table.lastRewritten();
@@ -78,7 +78,7 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
         }
         follow(now);
         if (sweep == null) {
-            sweep = new Sweep(workshop, now.source(), next, workshop.pagesPerPiece, false);
+            sweep = new PageSweep(workshop, now.source(), next, workshop.pagesPerPiece, false);
         }
         if (sweep.surveyed().isEmpty()) {
             return Outcome.IDLE;
@@ -86,7 +86,7 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
         sweep.readAhead(
                 piecesAhead,
                 this::nextPieceNumber,
-                (visit, piece, _) -> new TableReader(now).read(visit, piece.range.condition(), piece::add));
+                (visit, piece, _) -> new SourceTableReader(now).read(visit, piece.range.condition(), piece::add));
         try (Piece piece = sweep.poll(streamedThrough)) {
             if (piece != null) {
                 give(piece);

@@ -1,9 +1,9 @@
 package io.tidewater.postgres.copy;
 
 import io.tidewater.postgres.read.GenerationCheck;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.SourceTable;
-import io.tidewater.postgres.tables.StoredGenerations;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.postgres.schema.StoredGenerations;
 import io.tidewater.table.schema.GeneratedColumn;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ final class GenerationSweep {
     private final TableCopy copy;
 
     /** Always between two leaves. */
-    private Sweep.Place next = Sweep.Place.START;
+    private PageSweep.Place next = PageSweep.Place.START;
 
     private @Nullable SourceTable described;
 
@@ -35,10 +35,10 @@ final class GenerationSweep {
             return TableCopy.Outcome.DONE;
         }
         if (copy.sweep == null) {
-            copy.sweep =
-                    new Sweep(copy.workshop, source, TableCopy.groupOf(table), next, copy.workshop.pagesPerPiece, true);
+            copy.sweep = new PageSweep(
+                    copy.workshop, source, TableCopy.groupOf(table), next, copy.workshop.pagesPerPiece, true);
         }
-        Sweep sweep = copy.sweep;
+        PageSweep sweep = copy.sweep;
         if (sweep.surveyed().isEmpty()) {
             return TableCopy.Outcome.IDLE;
         }
@@ -54,7 +54,7 @@ final class GenerationSweep {
                 worked = true;
                 piece.differing.forEach(onDiffering);
                 if (piece.range.end() == piece.range.leaf().pages()) {
-                    next = Sweep.Place.after(piece.range);
+                    next = PageSweep.Place.after(piece.range);
                 }
             }
         }

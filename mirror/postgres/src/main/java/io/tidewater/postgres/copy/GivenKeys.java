@@ -2,7 +2,7 @@ package io.tidewater.postgres.copy;
 
 import com.google.common.primitives.Longs;
 import io.tidewater.postgres.disk.LocalStore;
-import io.tidewater.postgres.tables.PartialUpdate;
+import io.tidewater.postgres.rows.PartialUpdate;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import java.nio.ByteBuffer;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.tidewater.postgres.disk.Spool;
-import io.tidewater.postgres.tables.PartialUpdate;
+import io.tidewater.postgres.rows.PartialUpdate;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import java.nio.ByteBuffer;

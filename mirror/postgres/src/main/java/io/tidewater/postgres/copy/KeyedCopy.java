@@ -4,12 +4,12 @@ import io.tidewater.base.Environment;
 import io.tidewater.postgres.read.MirrorRows;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
-import io.tidewater.postgres.read.SourceSnapshot;
-import io.tidewater.postgres.read.TableReader;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.PartialUpdate;
-import io.tidewater.postgres.tables.PartitionFilter;
-import io.tidewater.postgres.tables.Rows;
+import io.tidewater.postgres.read.SourceTableReader;
+import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.rows.PartialUpdate;
+import io.tidewater.postgres.rows.RowParts;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.PartitionFilter;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -69,7 +69,7 @@ final class KeyedCopy extends TableCopy {
 
     private @Nullable CompletableFuture<?> loading;
     private OptionalLong since = OptionalLong.empty();
-    private @Nullable SourceSnapshot surveyed;
+    private @Nullable VisibleTransactions surveyed;
     private OptionalInt oldestWriter = OptionalInt.empty();
     private long owedRows;
 
@@ -77,10 +77,10 @@ final class KeyedCopy extends TableCopy {
     private boolean owesUnknownRows;
 
     private int furtherSweeps;
-    private Sweep.Place furtherNext = Sweep.Place.START;
+    private PageSweep.Place furtherNext = PageSweep.Place.START;
     private volatile boolean closed;
 
-    KeyedCopy(Workshop workshop, MirroredTable table, long pages) {
+    KeyedCopy(CopyResources workshop, MirroredTable table, long pages) {
         super(workshop, table.id());
         this.given = new GivenKeys(workshop.keys);
         this.key = new RowKey(table.schema());
@@ -91,7 +91,7 @@ final class KeyedCopy extends TableCopy {
     }
 
     /** @param mirror as of the progress */
-    static KeyedCopy resumed(Workshop workshop, MirroredTable table, CopyProgress progress, Snapshot mirror) {
+    static KeyedCopy resumed(CopyResources workshop, MirroredTable table, CopyProgress progress, Snapshot mirror) {
         var copy = new KeyedCopy(workshop, table, Integer.MAX_VALUE);
         copy.goOnFrom(progress);
         copy.earlierHorizon = OptionalLong.of(progress.horizon());
@@ -230,8 +230,8 @@ final class KeyedCopy extends TableCopy {
         boolean isFurther = furtherSweeps > 0;
         if (sweep == null) {
             sweep = isFurther
-                    ? new Sweep(workshop, table.source(), group, furtherNext, PageRange.USUAL_PAGES, false)
-                    : new Sweep(workshop, table.source(), group, next, workshop.pagesPerPiece, false);
+                    ? new PageSweep(workshop, table.source(), group, furtherNext, PageRange.USUAL_PAGES, false)
+                    : new PageSweep(workshop, table.source(), group, next, workshop.pagesPerPiece, false);
         }
         surveyed = sweep.surveyed().orElse(surveyed);
         var reading = new Reading(
@@ -246,7 +246,7 @@ final class KeyedCopy extends TableCopy {
             if (piece != null) {
                 give(table, piece);
                 if (isFurther) {
-                    furtherNext = Sweep.Place.after(piece.range);
+                    furtherNext = PageSweep.Place.after(piece.range);
                 } else {
                     passed(piece);
                 }
@@ -256,7 +256,7 @@ final class KeyedCopy extends TableCopy {
         if (sweep.isOver(streamedThrough)) {
             owesUnknownRows &= !isFurther;
             pause();
-            furtherNext = Sweep.Place.START;
+            furtherNext = PageSweep.Place.START;
             if (++furtherSweeps > MAX_FURTHER_SWEEPS) {
                 throw new StartOver("rows that were updated could not be found");
             }
@@ -280,11 +280,11 @@ final class KeyedCopy extends TableCopy {
     }
 
     /** The values that every update left out are the same in each version of the row. */
-    private void settle(MirroredTable table, SourceSnapshot snapshot, byte[] row, int offset) {
+    private void settle(MirroredTable table, VisibleTransactions snapshot, byte[] row, int offset) {
         ByteOutput owedKey = key.of(row, offset);
         GivenKeys.Owed owed = given.owed(owedKey);
         if (owed.movedBy().stream().allMatch(snapshot::sees)) { // Or else this is another row that had the key before.
-            byte[] whole = owed.updates().completedFrom(table.schema(), Rows.values(table.schema(), row, offset));
+            byte[] whole = owed.updates().completedFrom(table.schema(), RowParts.values(table.schema(), row, offset));
             give(table, Operation.INSERT, whole, 0, whole.length);
             given.set(owedKey, GivenKeys.State.PRESENT);
             owedRows--;
@@ -293,7 +293,7 @@ final class KeyedCopy extends TableCopy {
 
     /** Stops only between commits, since a resume cannot take up half of one. */
     private Outcome passHeld(MirroredTable table, CompletableFuture<?> loaded) {
-        Sweep.resultOf(loaded);
+        PageSweep.resultOf(loaded);
         given.gave(GivenKeys.EARLIER);
         long commit = -1;
         for (long bytes = 0;
@@ -323,7 +323,7 @@ final class KeyedCopy extends TableCopy {
         MirroredTable table = reading.table();
         OptionalLong recentFrom = reading.recentFrom();
         boolean recordsKeys = !isLast || reading.mayGoOn();
-        var reader = new TableReader(table);
+        var reader = new SourceTableReader(table);
         var rowKey = new RowKey(table.schema());
         GivenKeys.Recorder recorder = given.new Recorder(piece.number);
         IntStream.Builder hashes = IntStream.builder();
@@ -339,7 +339,7 @@ final class KeyedCopy extends TableCopy {
         if (recentFrom.isEmpty()) {
             reader.read(visit, pages, collect);
         } else {
-            String recent = SourceSnapshot.writtenBy(
+            String recent = VisibleTransactions.writtenBy(
                     recentFrom.getAsLong(), visit.snapshot().firstUnstarted() - recentFrom.getAsLong());
             if (!reading.onlyRecent()) {
                 reader.read(visit, "%s AND NOT %s".formatted(pages, recent), collect);

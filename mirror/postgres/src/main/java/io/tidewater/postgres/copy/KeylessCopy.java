@@ -2,10 +2,10 @@ package io.tidewater.postgres.copy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.postgres.read.PageRange;
-import io.tidewater.postgres.read.SourceSnapshot;
-import io.tidewater.postgres.read.TableReader;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.RowIndex;
+import io.tidewater.postgres.read.SourceTableReader;
+import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.rows.RowIndex;
+import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import java.util.ArrayDeque;
@@ -44,9 +44,9 @@ final class KeylessCopy extends TableCopy {
     private final HeldChanges unseen;
 
     /** For each piece that is being read, a snapshot that is no newer than its own. */
-    private final Deque<SourceSnapshot> floors = new ArrayDeque<>();
+    private final Deque<VisibleTransactions> floors = new ArrayDeque<>();
 
-    private @Nullable SourceSnapshot newest;
+    private @Nullable VisibleTransactions newest;
 
     /** Zero if no row counts as old. */
     private long horizon;
@@ -56,14 +56,14 @@ final class KeylessCopy extends TableCopy {
     private boolean sorted;
     private long uncountedOldRows;
 
-    KeylessCopy(Workshop workshop, MirroredTable table, long pages, boolean oneSnapshot) {
+    KeylessCopy(CopyResources workshop, MirroredTable table, long pages, boolean oneSnapshot) {
         super(workshop, table.id());
         this.held = new HeldChanges(workshop::newFile);
         this.unseen = new HeldChanges(workshop::newFile);
         this.closing = oneSnapshot || pages <= FEW_PIECES * workshop.pagesPerPiece;
     }
 
-    static KeylessCopy resumed(Workshop workshop, MirroredTable table, CopyProgress progress) {
+    static KeylessCopy resumed(CopyResources workshop, MirroredTable table, CopyProgress progress) {
         var copy = new KeylessCopy(workshop, table, Integer.MAX_VALUE, false);
         copy.goOnFrom(progress);
         copy.horizon = progress.horizon();
@@ -85,15 +85,15 @@ final class KeylessCopy extends TableCopy {
         }
         if (sweep == null) {
             sweep = closing
-                    ? new Sweep(
+                    ? new PageSweep(
                             workshop,
                             table.source(),
-                            Sweep.Place.START,
+                            PageSweep.Place.START,
                             horizon == 0 ? workshop.pagesPerPiece : PageRange.USUAL_PAGES,
                             true)
-                    : new Sweep(workshop, table.source(), next, workshop.pagesPerPiece, false);
+                    : new PageSweep(workshop, table.source(), next, workshop.pagesPerPiece, false);
         }
-        SourceSnapshot surveyed = sweep.surveyed().orElse(null);
+        VisibleTransactions surveyed = sweep.surveyed().orElse(null);
         if (surveyed == null) {
             return Outcome.IDLE;
         }
@@ -103,9 +103,9 @@ final class KeylessCopy extends TableCopy {
     }
 
     private Outcome copyOldRows(
-            MirroredTable table, Sweep sweep, SourceSnapshot surveyed, long streamedThrough, int piecesAhead) {
+            MirroredTable table, PageSweep sweep, VisibleTransactions surveyed, long streamedThrough, int piecesAhead) {
         horizon = horizon == 0 ? surveyed.oldestRunning() : horizon;
-        SourceSnapshot floor = newest == null ? surveyed : newest;
+        VisibleTransactions floor = newest == null ? surveyed : newest;
         String isOld = "NOT " + isNew();
         sweep.readAhead(
                 piecesAhead,
@@ -113,10 +113,10 @@ final class KeylessCopy extends TableCopy {
                     floors.add(floor);
                     return nextPieceNumber();
                 },
-                (visit, piece, _) ->
-                        new TableReader(table).read(visit, piece.range.condition() + " AND " + isOld, piece::add));
+                (visit, piece, _) -> new SourceTableReader(table)
+                        .read(visit, piece.range.condition() + " AND " + isOld, piece::add));
         // A delete must not overtake a piece that still has its row.
-        SourceSnapshot seenByAll = floors.isEmpty() ? floor : floors.element();
+        VisibleTransactions seenByAll = floors.isEmpty() ? floor : floors.element();
         boolean worked = passHeld(held, change -> seenByAll.sees(change.transaction()), change -> give(table, change));
         try (Piece piece = sweep.poll(streamedThrough)) {
             if (piece != null) {
@@ -134,13 +134,13 @@ final class KeylessCopy extends TableCopy {
     }
 
     private Outcome copyTheRest(
-            MirroredTable table, Sweep sweep, SourceSnapshot snapshot, long streamedThrough, int piecesAhead) {
+            MirroredTable table, PageSweep sweep, VisibleTransactions snapshot, long streamedThrough, int piecesAhead) {
         String isNew = isNew();
         boolean counts = horizon != 0;
         sweep.readAhead(piecesAhead, this::nextPieceNumber, (visit, piece, _) -> {
             String pages = piece.range.condition();
-            new TableReader(table).read(visit, counts ? pages + " AND " + isNew : pages, piece::add);
-            piece.counted = counts ? TableReader.count(visit, pages) - piece.rows() : 0;
+            new SourceTableReader(table).read(visit, counts ? pages + " AND " + isNew : pages, piece::add);
+            piece.counted = counts ? SourceTableReader.count(visit, pages) - piece.rows() : 0;
         });
         if (streamedThrough < snapshot.endOfLog()) {
             return Outcome.IDLE;
@@ -172,7 +172,7 @@ final class KeylessCopy extends TableCopy {
     }
 
     /** The deletes that the snapshot sees go before its rows, of which they mean none. */
-    private void sortHeld(MirroredTable table, SourceSnapshot snapshot) {
+    private void sortHeld(MirroredTable table, VisibleTransactions snapshot) {
         passHeld(held, change -> change.commit() < snapshot.endOfLog(), change -> {
             if (!snapshot.sees(change.transaction())) {
                 unseen.add(change);
@@ -211,7 +211,7 @@ final class KeylessCopy extends TableCopy {
     }
 
     private String isNew() {
-        return SourceSnapshot.writtenBy(horizon, NEW_TRANSACTIONS);
+        return VisibleTransactions.writtenBy(horizon, NEW_TRANSACTIONS);
     }
 
     @Override

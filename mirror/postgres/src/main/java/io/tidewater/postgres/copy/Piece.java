@@ -3,7 +3,7 @@ package io.tidewater.postgres.copy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.postgres.disk.Spool;
 import io.tidewater.postgres.read.PageRange;
-import io.tidewater.postgres.read.SourceSnapshot;
+import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.row.RowWriter;
@@ -24,7 +24,7 @@ final class Piece implements AutoCloseable {
 
     final int number;
     final PageRange range;
-    final SourceSnapshot snapshot;
+    final VisibleTransactions snapshot;
 
     /** How far the stream must have come before it is given out. */
     long due;
@@ -46,7 +46,7 @@ final class Piece implements AutoCloseable {
     private ByteOutput last = newBundle();
     private int rows;
 
-    Piece(int number, PageRange range, SourceSnapshot snapshot, Path file) {
+    Piece(int number, PageRange range, VisibleTransactions snapshot, Path file) {
         this.number = number;
         this.range = range;
         this.snapshot = snapshot;

@@ -3,9 +3,9 @@ package io.tidewater.postgres.copy;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.postgres.read.TableChanged;
-import io.tidewater.postgres.tables.Catalog;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +16,14 @@ import java.util.concurrent.CompletableFuture;
  * truncation ends, so a table that is reloaded again and again is finished by a later truncation.
  */
 final class Proofs {
-    private final Catalog catalog;
+    private final MirrorCatalog catalog;
     private final Surveyor surveyor;
     private final Copier.Requests requests;
 
     /** By table id, which a new doubt changes. */
     private final Map<Integer, CompletableFuture<SourceTable>> proofs = new HashMap<>();
 
-    Proofs(Catalog catalog, Surveyor surveyor, Copier.Requests requests) {
+    Proofs(MirrorCatalog catalog, Surveyor surveyor, Copier.Requests requests) {
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.requests = requests;
@@ -36,7 +36,7 @@ final class Proofs {
             return false;
         }
         try {
-            if (proof != null && Sweep.resultOf(proof).equals(table.source())) {
+            if (proof != null && PageSweep.resultOf(proof).equals(table.source())) {
                 return true;
             }
         } catch (TableChanged _) {

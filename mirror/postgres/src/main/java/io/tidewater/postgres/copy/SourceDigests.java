@@ -5,20 +5,20 @@ import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Settings;
 import io.tidewater.pgsql.lexer.Quoting;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceConnections;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.read.GenerationCheck;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
-import io.tidewater.postgres.read.SourceSnapshot;
+import io.tidewater.postgres.read.SourceTableReader;
 import io.tidewater.postgres.read.TableChanged;
-import io.tidewater.postgres.read.TableReader;
-import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.SourceTable;
-import io.tidewater.postgres.tables.StoredGenerations;
+import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.postgres.schema.StoredGenerations;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
@@ -43,28 +43,28 @@ public final class SourceDigests implements AutoCloseable {
     private static final long PAGES_PER_QUERY = 2 * PageRange.USUAL_PAGES;
 
     private final ClusterConfig config;
-    private final Database database;
-    private final Link link;
+    private final SourceDatabase database;
+    private final SourceConnection link;
     private final long endOfLog;
     private final String snapshot;
 
-    private SourceDigests(ClusterConfig config, Database database, Link link, long endOfLog) {
+    private SourceDigests(ClusterConfig config, SourceDatabase database, SourceConnection link, long endOfLog) {
         this.config = config;
         this.database = database;
         this.link = link;
         this.endOfLog = endOfLog;
-        this.snapshot = SourceSnapshot.export(link);
+        this.snapshot = VisibleTransactions.export(link);
     }
 
     /** Waits for the transactions that are now writing to end. Only a new slot ties a snapshot to a place. */
-    public static SourceDigests take(ClusterConfig config, Database database) {
-        return take(config, new Links(database));
+    public static SourceDigests take(ClusterConfig config, SourceDatabase database) {
+        return take(config, new SourceConnections(database));
     }
 
     /** @param links closing them from another thread ends the wait */
-    public static SourceDigests take(ClusterConfig config, Links links) {
-        Link link = links.connect();
-        try (Link replication = links.connectForReplication(Map.of())) {
+    public static SourceDigests take(ClusterConfig config, SourceConnections links) {
+        SourceConnection link = links.connect();
+        try (SourceConnection replication = links.connectForReplication(Map.of())) {
             String slot = "@mirror@_verify_" + link.number("SELECT pg_backend_pid()");
             List<String> created = replication.one(
                     "CREATE_REPLICATION_SLOT " + slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')",
@@ -93,7 +93,7 @@ public final class SourceDigests implements AutoCloseable {
      */
     public Map<TableSchema, RowDigest> compute(List<TableSchema> mirrored) {
         Map<TableSchema, RowDigest> digests = new HashMap<>();
-        try (var readers = new Readers(database, Math.toIntExact(config.get(Settings.SOURCE_COPY_WORKERS)))) {
+        try (var readers = new CopyReaders(database, Math.toIntExact(config.get(Settings.SOURCE_COPY_WORKERS)))) {
             for (long oid : Installation.tables(link)) {
                 SourceTable.describe(link, oid).ifPresent(source -> {
                     MirroredTable table = MirroredTable.create(0, source, false, textColumns(source, mirrored));
@@ -119,7 +119,7 @@ public final class SourceDigests implements AutoCloseable {
                         .map(List::getFirst)
                         .collect(Collectors.toCollection(TreeSet::new));
         if (!StoredGenerations.of(source).isEmpty()) {
-            try (var readers = new Readers(database, Math.toIntExact(config.get(Settings.SOURCE_COPY_WORKERS)))) {
+            try (var readers = new CopyReaders(database, Math.toIntExact(config.get(Settings.SOURCE_COPY_WORKERS)))) {
                 inPieces(
                                 readers,
                                 source,
@@ -139,7 +139,7 @@ public final class SourceDigests implements AutoCloseable {
      */
     public void requireUnchanged(TableSchema mirrored) {
         oidOf(mirrored).ifPresent(oid -> {
-            try (Link now = database.connect()) {
+            try (SourceConnection now = database.connect()) {
                 if (!Shape.of(link, oid).equals(Shape.of(now, oid))) {
                     throw new TableChanged();
                 }
@@ -148,7 +148,7 @@ public final class SourceDigests implements AutoCloseable {
     }
 
     private record Shape(Optional<SourceTable> description, List<Long> files) {
-        static Shape of(Link link, long oid) {
+        static Shape of(SourceConnection link, long oid) {
             Optional<SourceTable> table = SourceTable.describe(link, oid);
             List<Leaf> leaves = Leaf.of(link, table.map(SourceTable::leaves).orElse(List.of(oid)));
             return new Shape(table, leaves.stream().map(Leaf::file).toList());
@@ -173,30 +173,30 @@ public final class SourceDigests implements AutoCloseable {
     }
 
     private <T> Stream<T> inPieces(
-            Readers readers, SourceTable table, BiFunction<OwnerSession.Visit, PageRange, T> read) {
+            CopyReaders readers, SourceTable table, BiFunction<OwnerSession.Visit, PageRange, T> read) {
         List<CompletableFuture<T>> parts = Leaf.of(link, table.leaves()).stream()
                 .flatMap(leaf -> Streams.stream(leaf.ranges(0, PAGES_PER_QUERY)))
                 .map(range -> readers.submit(session -> session.visit(
                         range.leaf(), Optional.of(snapshot), Duration.ZERO, visit -> read.apply(visit, range))))
                 .toList();
-        return parts.stream().map(Sweep::resultOf);
+        return parts.stream().map(PageSweep::resultOf);
     }
 
     /** Of one table, over one further connection. Once the snapshot's own is closed, it fails at the next piece. */
     public RowDigest digest(MirroredTable table) {
-        try (var readers = new Readers(database, 1)) {
+        try (var readers = new CopyReaders(database, 1)) {
             return digest(readers, table);
         }
     }
 
-    private RowDigest digest(Readers readers, MirroredTable table) {
+    private RowDigest digest(CopyReaders readers, MirroredTable table) {
         // Without the row id, which only the mirror has. Its bit in the map of nulls must go with it.
         TableSchema full = table.schema();
         var schema = new TableSchema(0, 1, full.namespace(), full.name(), full.sourceColumns(), List.of());
         var plain = new MirroredTable(table.source(), schema, false, table.textColumns(), table.labels(), List.of());
         return inPieces(readers, table.source(), (visit, range) -> {
                     RowDigest[] sum = {RowDigest.EMPTY};
-                    new TableReader(plain)
+                    new SourceTableReader(plain)
                             .read(
                                     visit,
                                     range.condition(),

@@ -1,15 +1,15 @@
 package io.tidewater.postgres.copy;
 
 import com.google.common.primitives.Longs;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceConnections;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.read.Leaf;
-import io.tidewater.postgres.read.SourceSnapshot;
+import io.tidewater.postgres.read.OpenWriters;
 import io.tidewater.postgres.read.TableChanged;
-import io.tidewater.postgres.read.Writers;
-import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.schema.SourceTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -35,22 +35,22 @@ final class Surveyor implements AutoCloseable {
             FROM pg_class WHERE oid = ANY (?::bigint[]::oid[])""";
 
     /**
-     * A table at a snapshot that was taken after its {@link Writers} had ended.
+     * A table at a snapshot that was taken after its {@link OpenWriters} had ended.
      *
      * @param shared that snapshot, if it was to be kept
      */
-    record Survey(SourceSnapshot snapshot, List<Leaf> leaves, Optional<Shared> shared) {}
+    record Survey(VisibleTransactions snapshot, List<Leaf> leaves, Optional<Shared> shared) {}
 
     /** A snapshot that lasts until it is {@linkplain #release released}, or for a minute after it was last {@linkplain #renew renewed}. */
-    record Shared(String name, Link holder) {}
+    record Shared(String name, SourceConnection holder) {}
 
-    private final Links links;
+    private final SourceConnections links;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("postgres-survey").factory());
-    private final Deque<Link> idle = new ArrayDeque<>();
+    private final Deque<SourceConnection> idle = new ArrayDeque<>();
 
-    Surveyor(Database database) {
-        this.links = new Links(database);
+    Surveyor(SourceDatabase database) {
+        this.links = new SourceConnections(database);
     }
 
     /** In pages, by the oid of a table or partition. It may lack some. */
@@ -97,7 +97,7 @@ final class Surveyor implements AutoCloseable {
         }
     }
 
-    private static void requireDescription(Link link, SourceTable table) {
+    private static void requireDescription(SourceConnection link, SourceTable table) {
         if (!SourceTable.describe(link, table.oid()).equals(Optional.of(table))) {
             throw new TableChanged();
         }
@@ -110,25 +110,25 @@ final class Surveyor implements AutoCloseable {
                             Longs.toArray(table.leaves()))) {
                 throw new TableChanged();
             }
-            await(new Writers(link(), table.leaves()), FIRST_POLL_MILLIS, result, then);
+            await(new OpenWriters(link(), table.leaves()), FIRST_POLL_MILLIS, result, then);
         });
     }
 
-    /** The end of the log, once the table's present {@link Writers} have ended. */
+    /** The end of the log, once the table's present {@link OpenWriters} have ended. */
     CompletableFuture<Long> outlast(SourceTable table) {
         var result = new CompletableFuture<Long>();
         later(
                 0,
                 result,
                 () -> await(
-                        new Writers(link(), table.leaves()),
+                        new OpenWriters(link(), table.leaves()),
                         FIRST_POLL_MILLIS,
                         result,
-                        () -> result.complete(SourceSnapshot.of(link()).endOfLog())));
+                        () -> result.complete(VisibleTransactions.of(link()).endOfLog())));
         return result;
     }
 
-    private void await(Writers writers, long pollMillis, CompletableFuture<?> result, Runnable then) {
+    private void await(OpenWriters writers, long pollMillis, CompletableFuture<?> result, Runnable then) {
         if (writers.haveEnded(link())) {
             then.run();
         } else {
@@ -140,14 +140,14 @@ final class Surveyor implements AutoCloseable {
     }
 
     private Survey measure(SourceTable table, boolean keepSnapshot) {
-        Link link = link();
+        SourceConnection link = link();
         boolean kept = false;
         try {
             link.run(
                     "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '60s'");
-            SourceSnapshot snapshot = SourceSnapshot.of(link);
+            VisibleTransactions snapshot = VisibleTransactions.of(link);
             Optional<Shared> shared =
-                    keepSnapshot ? Optional.of(new Shared(SourceSnapshot.export(link), link)) : Optional.empty();
+                    keepSnapshot ? Optional.of(new Shared(VisibleTransactions.export(link), link)) : Optional.empty();
             link.run("SAVEPOINT unlocked");
             requireDescription(link, table);
             var survey = new Survey(snapshot, Leaf.of(link, table.leaves()), shared);
@@ -196,9 +196,9 @@ final class Surveyor implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    private Link link() {
+    private SourceConnection link() {
         if (idle.isEmpty()) {
-            Link link = links.connect();
+            SourceConnection link = links.connect();
             link.run(SHORT_LOCK_WAITS);
             idle.add(link);
         }

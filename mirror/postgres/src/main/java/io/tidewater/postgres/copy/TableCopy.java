@@ -1,7 +1,7 @@
 package io.tidewater.postgres.copy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.GeneratedColumn;
@@ -28,13 +28,13 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
         DONE
     }
 
-    final Workshop workshop;
+    final CopyResources workshop;
     final int id;
 
     /** What the pieces have shown, until the catalog is told. */
     final Set<GeneratedColumn> differing = new HashSet<>();
 
-    Sweep.Place next = Sweep.Place.START;
+    PageSweep.Place next = PageSweep.Place.START;
 
     /** How many the mirror has. */
     long rows;
@@ -44,14 +44,14 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     /** Null until the first step, and after a {@link #pause}. */
     @Nullable
-    Sweep sweep;
+    PageSweep sweep;
 
     /** Null once it has ended. */
     private @Nullable GenerationSweep check = new GenerationSweep(this);
 
     private int pieces;
 
-    TableCopy(Workshop workshop, int id) {
+    TableCopy(CopyResources workshop, int id) {
         this.workshop = workshop;
         this.id = id;
     }
@@ -79,7 +79,7 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     /** Whether a survey has found the table as the catalog has it. */
     final boolean hasProvenDescription() {
-        return !next.equals(Sweep.Place.START)
+        return !next.equals(PageSweep.Place.START)
                 || (sweep != null && sweep.pagesLeft().isPresent());
     }
 
@@ -118,8 +118,8 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
     }
 
     final void goOnFrom(CopyProgress progress) {
-        next = new Sweep.Place(progress.leaf(), progress.file(), progress.page());
-        check = next.equals(Sweep.Place.START) ? check : null;
+        next = new PageSweep.Place(progress.leaf(), progress.file(), progress.page());
+        check = next.equals(PageSweep.Place.START) ? check : null;
         rows = progress.rows();
         started = true;
     }
@@ -140,7 +140,7 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
     }
 
     final void passed(Piece piece) {
-        next = Sweep.Place.after(piece.range);
+        next = PageSweep.Place.after(piece.range);
         workshop.copiedRows.add(piece.rows());
     }
 

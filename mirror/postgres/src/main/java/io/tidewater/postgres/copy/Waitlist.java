@@ -1,8 +1,8 @@
 package io.tidewater.postgres.copy;
 
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.tables.Catalog;
-import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Waitlist {
     record Entry(int tableId, long pages) {}
 
-    private final Catalog catalog;
+    private final MirrorCatalog catalog;
     private final Surveyor surveyor;
     private final Copier.Requests requests;
     private final NavigableSet<Entry> entries =
@@ -35,7 +35,7 @@ final class Waitlist {
     /** By table id and {@link MirroredTable#lastRewritten}. */
     private final Map<List<Integer>, CompletableFuture<Long>> writersEnded = new HashMap<>();
 
-    Waitlist(Catalog catalog, Surveyor surveyor, Copier.Requests requests) {
+    Waitlist(MirrorCatalog catalog, Surveyor surveyor, Copier.Requests requests) {
         this.requests = requests;
         this.catalog = catalog;
         this.surveyor = surveyor;
@@ -68,7 +68,7 @@ final class Waitlist {
             listedRevision = -1;
             return false;
         }
-        Map<Long, Long> pages = Sweep.resultOf(done);
+        Map<Long, Long> pages = PageSweep.resultOf(done);
         for (MirroredTable table : unmeasured) {
             entries.add(new Entry(
                     table.id(),
@@ -107,6 +107,6 @@ final class Waitlist {
         CompletableFuture<Long> ended = writersEnded.computeIfAbsent(
                 List.of(table.id(), table.lastRewritten()),
                 _ -> surveyor.outlast(table.source()).whenComplete((_, _) -> requests.tick()));
-        return ended.isDone() && Sweep.resultOf(ended) <= streamedThrough;
+        return ended.isDone() && PageSweep.resultOf(ended) <= streamedThrough;
     }
 }

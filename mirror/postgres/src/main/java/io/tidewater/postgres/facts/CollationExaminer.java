@@ -9,8 +9,8 @@ import io.tidewater.dialect.collation.Recipe;
 import io.tidewater.dialect.collation.Repertoire;
 import io.tidewater.dialect.collation.SourceCollation;
 import io.tidewater.dialect.value.SourceEncoding;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.Attributes;
 import java.nio.charset.CharsetEncoder;
 import java.sql.ResultSet;
@@ -69,7 +69,7 @@ final class CollationExaminer {
     private final Map<Subject, Optional<Evidence>> examined = new HashMap<>();
 
     /** @param published what this topic held before, which stands if nothing that it depends on has changed */
-    CollationExaminer(Link link, Repertoire wanted, List<Aspect> aspects, Attributes published) {
+    CollationExaminer(SourceConnection link, Repertoire wanted, List<Aspect> aspects, Attributes published) {
         String encoding = link.one("SHOW server_encoding", row -> row.getString(1));
         this.stamp = "probes %d, Java %d, ICU4J %s, %s, %s"
                 .formatted(
@@ -91,7 +91,7 @@ final class CollationExaminer {
     }
 
     /** Those of the collations that still exist, in the order given. */
-    static List<Listed> list(Link link, List<Long> ids) {
+    static List<Listed> list(SourceConnection link, List<Long> ids) {
         long[] array = ids.stream().mapToLong(Long::longValue).toArray();
         return link.query(LIST, CollationExaminer::listed, array, array);
     }
@@ -104,13 +104,13 @@ final class CollationExaminer {
         return collation.recipe.fixes(Aspect.ORDER) || evidence(collation).containsKey(Aspect.ORDER);
     }
 
-    void examine(Link link, Listed collation) {
+    void examine(SourceConnection link, Listed collation) {
         link.run("SET work_mem = '64MB'");
         subjects(collation)
                 .forEach(subject -> examined.computeIfAbsent(subject, _ -> examine(link, collation, subject.aspect)));
     }
 
-    private Optional<Evidence> examine(Link link, Listed collation, Aspect aspect) {
+    private Optional<Evidence> examine(SourceConnection link, Listed collation, Aspect aspect) {
         try {
             return Examination.of(collation.recipe, collation.version, aspect, repertoire)
                     .map(it -> it.judge(ask(link, collation, aspect, it.probes())));
@@ -151,7 +151,7 @@ final class CollationExaminer {
                 .toList();
     }
 
-    private static List<String> ask(Link link, Listed collation, Aspect aspect, List<String> probes) {
+    private static List<String> ask(SourceConnection link, Listed collation, Aspect aspect, List<String> probes) {
         return link.query("""
                 SELECT (%s)::text FROM (SELECT n, given COLLATE %s FROM unnest(?::text[]) WITH ORDINALITY AS p(given, n))
                   AS probes(n, probe) ORDER BY n""".formatted(aspect.question(), collation.sql), row -> row.getString(1), (Object)

@@ -2,9 +2,9 @@ package io.tidewater.postgres.facts;
 
 import com.google.common.base.Ascii;
 import io.tidewater.pgsql.settings.Convention;
-import io.tidewater.postgres.database.BareConnection;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.SourceUrl;
+import io.tidewater.postgres.connection.BareConnection;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceUrl;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceServer;
@@ -66,7 +66,7 @@ final class DefaultSettings implements Fact {
     }
 
     @Override
-    public Attributes read(Link link) {
+    public Attributes read(SourceConnection link) {
         List<Assignment> overrides =
                 link.query(OVERRIDES, row -> new Assignment(row.getString(1), row.getString(2), row.getString(3)));
         Version now =
@@ -100,7 +100,7 @@ final class DefaultSettings implements Fact {
     }
 
     /** None of it changes while the server runs. */
-    private static Attributes server(Link link) {
+    private static Attributes server(SourceConnection link) {
         return Attributes.of(link.query("""
                     SELECT key, value FROM pg_database d, json_each_text(json_build_object(
                       'version', current_setting('server_version_num')::int / 10000, 'provider', datlocprovider, 'collate', datcollate,
@@ -111,7 +111,7 @@ final class DefaultSettings implements Fact {
     }
 
     /** For the settings that the database or the mirror's own role overrides, so that no connection of ours shows them. */
-    private static Map<String, String> guess(Link link, Version version) {
+    private static Map<String, String> guess(SourceConnection link, Version version) {
         Map<String, String> server = new TreeMap<>();
         NAMES.forEach(name -> server.put(name, Convention.UNKNOWN));
         // The driver asks for ISO, which leaves the server's order of day and month in place.

@@ -1,6 +1,6 @@
 package io.tidewater.postgres.facts;
 
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.Attributes;
 
 /** One topic of the database's attributes. */
@@ -8,5 +8,5 @@ public interface Fact {
     String topic();
 
     /** Called about once a second, so it must be cheap while nothing changes. */
-    Attributes read(Link link);
+    Attributes read(SourceConnection link);
 }

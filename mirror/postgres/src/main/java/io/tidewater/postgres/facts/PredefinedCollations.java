@@ -4,8 +4,8 @@ import io.tidewater.base.Environment;
 import io.tidewater.dialect.collation.Aspect;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Repertoire;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.facts.CollationExaminer.Listed;
 import io.tidewater.table.schema.Attributes;
 import java.time.Duration;
@@ -33,7 +33,7 @@ final class PredefinedCollations implements Fact {
     /** Each announcement repeats all that is known, so there is one only when that has grown this many times. */
     private static final int GROWTH = 3;
 
-    private final Links links;
+    private final SourceConnections links;
     private Attributes attributes;
     private @Nullable CollationExaminer examiner;
     private List<Listed> listed = List.of();
@@ -41,7 +41,7 @@ final class PredefinedCollations implements Fact {
     private int described;
     private long restingUntil = Environment.SYSTEM.nanoTime();
 
-    PredefinedCollations(Links links, Attributes database) {
+    PredefinedCollations(SourceConnections links, Attributes database) {
         this.links = links;
         this.attributes = database.topic(topic());
     }
@@ -52,12 +52,12 @@ final class PredefinedCollations implements Fact {
     }
 
     @Override
-    public Attributes read(Link link) {
+    public Attributes read(SourceConnection link) {
         if ((examiner != null && done == listed.size()) || Environment.SYSTEM.nanoTime() - restingUntil < 0) {
             return attributes;
         }
         // A backend keeps every locale that it has opened, so this work has connections of its own.
-        try (Link own = links.connect()) {
+        try (SourceConnection own = links.connect()) {
             if (examiner == null) {
                 examiner = new CollationExaminer(own, Repertoire.BRIEF, List.of(Aspect.ORDER, Aspect.CASE), attributes);
                 listed = CollationExaminer.list(own, own.query(IDS, row -> row.getLong(1)));

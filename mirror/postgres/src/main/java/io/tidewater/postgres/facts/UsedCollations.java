@@ -4,8 +4,8 @@ import io.tidewater.dialect.collation.Aspect;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.collation.Repertoire;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.facts.CollationExaminer.Listed;
 import io.tidewater.table.schema.Attributes;
 import java.util.List;
@@ -34,14 +34,14 @@ final class UsedCollations implements Fact {
             "SELECT DISTINCT attcollation::bigint FROM pg_attribute WHERE attcollation BETWEEN 101 AND 11999";
     private static final int READS_PER_SCAN = 10;
 
-    private final Links links;
+    private final SourceConnections links;
     private final Set<Long> ids = new TreeSet<>(Set.of(Collations.DEFAULT));
     private Attributes attributes;
     private @Nullable CollationExaminer examiner;
     private List<Listed> listed = List.of();
     private long reads;
 
-    UsedCollations(Links links, Attributes database) {
+    UsedCollations(SourceConnections links, Attributes database) {
         this.links = links;
         this.attributes = database.topic(topic());
     }
@@ -52,7 +52,7 @@ final class UsedCollations implements Fact {
     }
 
     @Override
-    public Attributes read(Link link) {
+    public Attributes read(SourceConnection link) {
         boolean thorough = reads++ % READS_PER_SCAN == 0;
         boolean more = ids.addAll(link.query(thorough ? IDS + "UNION " + PINNED_IDS : IDS, row -> row.getLong(1)));
         List<Listed> now = thorough || more ? CollationExaminer.list(link, List.copyOf(ids)) : listed;
@@ -65,7 +65,7 @@ final class UsedCollations implements Fact {
         for (Listed collation : now) {
             if (!examiner.knows(collation)) {
                 // A server whose library differs has to sort, and may be silent for longer than a tick allows.
-                try (Link patient = links.connect()) {
+                try (SourceConnection patient = links.connect()) {
                     examiner.examine(patient, collation);
                 }
                 if (!examiner.canOrder(collation)) {

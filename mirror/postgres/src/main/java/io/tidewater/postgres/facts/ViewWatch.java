@@ -3,7 +3,7 @@ package io.tidewater.postgres.facts;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
 import java.time.Duration;
@@ -41,7 +41,7 @@ final class ViewWatch {
             WHERE heading IS NOT NULL AND (? OR NOT (heading ->> 'permitted')::boolean OR (heading ->> 'column_privileges')::boolean)""";
 
     /** A value for each view that changes whenever its description may have. Reading them locks nothing. */
-    private final Fact versions = new Unhurried(SourceView.TOPIC, """
+    private final Fact versions = new PolledFact(SourceView.TOPIC, """
             WITH views AS MATERIALIZED (
               SELECT oid, xmin, relowner FROM pg_class WHERE CASE WHEN relkind = 'v' AND oid >= 16384 THEN @mirror@.mirrors_view(oid) END),
             uses AS MATERIALIZED (
@@ -101,7 +101,7 @@ final class ViewWatch {
     }
 
     /** The first call announces every view that the mirror lacks, however many they are. */
-    void begin(Link link) {
+    void begin(SourceConnection link) {
         if (hasBegun) {
             return;
         }
@@ -110,7 +110,7 @@ final class ViewWatch {
         List.copyOf(Sets.difference(now.keySet(), announced.keySet())).forEach(oid -> announce(link, oid, now));
     }
 
-    void announceChanges(Link link) {
+    void announceChanges(SourceConnection link) {
         Iterables.consumingIterable(doubted).forEach(due::add);
         Map<String, String> now = versions.read(link).values();
         Sets.union(now.keySet(), announced.keySet()).stream()
@@ -124,7 +124,7 @@ final class ViewWatch {
                 .map("the view %s or on what it reads"::formatted);
     }
 
-    private void announceDue(Link link, Map<String, String> now) {
+    private void announceDue(SourceConnection link, Map<String, String> now) {
         int failures = 0;
         for (String oid : due.stream().limit(MAX_AT_A_TIME).toList()) {
             if (!announce(link, oid, now) && ++failures == MAX_FAILURES) {
@@ -134,7 +134,7 @@ final class ViewWatch {
     }
 
     /** Returns false if it is locked, and so stays due. */
-    private boolean announce(Link link, String oid, Map<String, String> now) {
+    private boolean announce(SourceConnection link, String oid, Map<String, String> now) {
         if (!link.test("SELECT @mirror@.announce_view_unless_locked(?::oid)", oid)) {
             link.update(ANNOUNCE_HEADING, oid, !announced.containsKey(oid));
             due.addLast(oid);

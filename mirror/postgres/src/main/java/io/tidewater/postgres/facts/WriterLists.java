@@ -1,7 +1,7 @@
 package io.tidewater.postgres.facts;
 
 import com.google.common.primitives.Longs;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.WriterTopics;
 import java.util.List;
@@ -10,12 +10,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The transactions whose own additions to a fact the mirror holds. Each is taken back after a look that sees its work. */
 final class WriterLists {
-    private final Unhurried fact;
+    private final PolledFact fact;
     private final WriterTopics topics;
     private final Set<Long> writers = ConcurrentHashMap.newKeySet();
     private List<Long> ended = List.of();
 
-    WriterLists(Unhurried fact, WriterTopics topics, Attributes published) {
+    WriterLists(PolledFact fact, WriterTopics topics, Attributes published) {
         this.fact = fact;
         this.topics = topics;
         writers.addAll(topics.writers(published));
@@ -31,7 +31,7 @@ final class WriterLists {
     }
 
     /** A commit is in the log before others can see it. Its lock, which has the low half of its id, goes only after that. */
-    void beforeLook(Link link) {
+    void beforeLook(SourceConnection link) {
         long[] known = Longs.toArray(writers);
         ended = known.length == 0 ? List.of() : link.query("""
                 SELECT writer FROM unnest(?::bigint[]) writer WHERE (writer & 4294967295) NOT IN (
@@ -42,10 +42,10 @@ final class WriterLists {
     }
 
     /** Once the fact has been announced. */
-    void afterLook(Link link) {
+    void afterLook(SourceConnection link) {
         for (long writer : ended) {
             writers.remove(writer);
-            Facts.announce(link, topics.of(writer), Attributes.NONE);
+            FactWriter.announce(link, topics.of(writer), Attributes.NONE);
         }
     }
 }

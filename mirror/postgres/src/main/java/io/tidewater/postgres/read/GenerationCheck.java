@@ -1,10 +1,10 @@
 package io.tidewater.postgres.read;
 
 import io.tidewater.pgsql.lexer.Quoting;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.tables.SourceColumn;
-import io.tidewater.postgres.tables.SourceTable;
-import io.tidewater.postgres.tables.StoredGenerations;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.schema.SourceColumn;
+import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.postgres.schema.StoredGenerations;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.TableSchema;

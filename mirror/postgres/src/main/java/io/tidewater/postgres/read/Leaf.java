@@ -1,7 +1,7 @@
 package io.tidewater.postgres.read;
 
 import com.google.common.primitives.Longs;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.SourceConnection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  */
 public record Leaf(long oid, long file, long pages, long toastPages) {
     /** In the order of their oids, with the files that the link's snapshot sees. One that is gone is left out. */
-    public static List<Leaf> of(Link link, List<Long> oids) {
+    public static List<Leaf> of(SourceConnection link, List<Long> oids) {
         return link.query(
                 """
                 SELECT oid::bigint, relfilenode::bigint,

@@ -4,8 +4,8 @@ import io.tidewater.base.UserError;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.type.PgType;
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -53,21 +53,21 @@ public final class OwnerSession implements AutoCloseable {
     /** One transaction on one table or partition. */
     public final class Visit {
         private final Access access;
-        private final SourceSnapshot snapshot;
+        private final VisibleTransactions snapshot;
 
-        private Visit(Access access, SourceSnapshot snapshot) {
+        private Visit(Access access, VisibleTransactions snapshot) {
             this.access = access;
             this.snapshot = snapshot;
         }
 
-        public SourceSnapshot snapshot() {
+        public VisibleTransactions snapshot() {
             return snapshot;
         }
 
         /** At this moment, after its queries. */
         public long endOfLog() {
             link.run("ROLLBACK TO visit");
-            return SourceSnapshot.of(link).endOfLog();
+            return VisibleTransactions.of(link).endOfLog();
         }
 
         /** Takes the queries one after another, each to its end. */
@@ -119,11 +119,11 @@ public final class OwnerSession implements AutoCloseable {
         }
     }
 
-    private final Link link;
+    private final SourceConnection link;
     private String functionOwner = "";
 
     /** Takes the link for itself. */
-    public OwnerSession(Link link) {
+    public OwnerSession(SourceConnection link) {
         this.link = link;
         link.run(SETTINGS);
     }
@@ -165,7 +165,7 @@ public final class OwnerSession implements AutoCloseable {
                     row -> row.getBoolean(1))) {
                 throw new TableChanged();
             }
-            return work.apply(new Visit(access, SourceSnapshot.of(link)));
+            return work.apply(new Visit(access, VisibleTransactions.of(link)));
         } catch (DatabaseException e) {
             if (e.getCause() instanceof SQLException cause
                     && MISSING_NAMES.contains(String.valueOf(cause.getSQLState()))) {

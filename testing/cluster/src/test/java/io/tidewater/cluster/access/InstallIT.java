@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cluster.TestCluster;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.PartingRecord;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.PartingRecord;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -51,7 +51,7 @@ class InstallIT {
             update(
                     source,
                     "BEGIN; LOCK %s.commit_hook IN SHARE UPDATE EXCLUSIVE MODE"
-                            .formatted(Database.of(local.config()).name()));
+                            .formatted(SourceDatabase.of(local.config()).name()));
             Process install = new ProcessBuilder(
                             TestCluster.ROOT.resolve("tidewater").toString(),
                             "postgres",
@@ -112,7 +112,8 @@ class InstallIT {
                 TestCluster cluster = awaitingAnExclusion(postgres, source)) {
             cluster.run("up").succeeded();
             cluster.local().stop("capture-1");
-            try (Link link = Database.of(cluster.local().config()).connect()) {
+            try (SourceConnection link =
+                    SourceDatabase.of(cluster.local().config()).connect()) {
                 new PartingRecord(folder).save(link);
             }
 

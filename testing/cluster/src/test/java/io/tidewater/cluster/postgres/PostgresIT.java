@@ -12,7 +12,7 @@ import io.tidewater.cli.cluster.PostgresMirror;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.log.Epoch;
 import io.tidewater.objects.S3ObjectStore;
-import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.testkit.Eventually;
@@ -138,7 +138,7 @@ class PostgresIT {
             assertThat(TestCluster.rows(
                             source,
                             "SELECT %s.settings() ->> 'guard'"
-                                    .formatted(Database.of(right).name())))
+                                    .formatted(SourceDatabase.of(right).name())))
                     .as("the bound does not wait for the store")
                     .containsExactly("false");
 

@@ -1,0 +1,447 @@
+package io.tidewater.postgres;
+
+import com.google.common.base.Suppliers;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Position;
+import io.tidewater.capture.ResumeRequest;
+import io.tidewater.pgsql.codec.DateTimes;
+import io.tidewater.postgres.audit.SourceAuditor;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.decode.ChangeDecoder;
+import io.tidewater.postgres.decode.LookAhead;
+import io.tidewater.postgres.decode.StreamedTransactions;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.history.PrimaryWatch;
+import io.tidewater.postgres.history.Standbys;
+import io.tidewater.postgres.history.Timelines;
+import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.RowLimit;
+import io.tidewater.postgres.rows.StoredRows;
+import io.tidewater.postgres.rows.ValueDecoder;
+import io.tidewater.postgres.schema.InPlaceDdl;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.slot.Message;
+import io.tidewater.postgres.slot.SlotReader;
+import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.scan.snapshot.Snapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the log from one resume to the next failure, on capture's thread. It starts in one of the first two stages:
+ *
+ * <ol>
+ *   <li>REPLAYING reads up to the last published commit, which must be there unchanged.
+ *   <li>REBUILDING follows a lost slot or history. Nothing is committed until every table that can be has been
+ *       copied, so the mirror serves its old position until the new one is published whole.
+ *   <li>FOLLOWING passes on each commit.
+ * </ol>
+ */
+final class LogFollower implements AutoCloseable {
+    private static final int BYTES_PER_READ = 2 << 20;
+
+    /** Nothing is published during a read, and under steady commits the queue may never be empty. */
+    private static final Duration TIME_PER_READ = Duration.ofMillis(100);
+
+    private static final Duration COPY_PATIENCE = Duration.ofMillis(2);
+
+    private enum Stage {
+        REPLAYING,
+        REBUILDING,
+        FOLLOWING
+    }
+
+    private record Commit(long start, long end, long timeMicros) {
+        static Commit read(Message message) {
+            message.readByte(); // Flags.
+            return new Commit(message.readLong(), message.readLong(), message.readLong() + DateTimes.EPOCH_2000_MICROS);
+        }
+    }
+
+    private final Start start;
+    private final RereadHints lessons;
+    private final CatalogStore catalogs;
+    private final SourceDatabase database;
+    private final Timelines lineage;
+    private final PrimaryWatch primaryWatch;
+    private final MirrorWriter mirrorWriter;
+    private final MirrorCatalog catalog;
+    private final InPlaceDdl upkeep;
+    private final Housekeeper housekeeper;
+    private final Copier copier;
+    private final ChangeDecoder changes;
+    private final StreamedTransactions streamed;
+    private final SlotReader slot;
+    private final Standbys standbys;
+    private final Receipts receipts;
+    private final Supplier<ExactReader> readers;
+    private final SourceAuditor auditor;
+
+    private final Message message = new Message();
+    private volatile Stage stage;
+    private volatile boolean hasPublished;
+    private final LongAdder commits = new LongAdder();
+    private volatile long publishedPosition;
+    private long receivedNanos = System.nanoTime();
+    private volatile long silentNanos;
+    private volatile OptionalLong readingMirrorSince = OptionalLong.empty();
+    private int transaction;
+    private long lastCommit;
+    private String catalogKey;
+    private long savedRevision;
+    private boolean complete;
+
+    /** Does the next piece of a streamed transaction's commit, and says whether it was the last. The stream waits for it. */
+    private @Nullable BooleanSupplier finishing;
+
+    LogFollower(
+            NodeContext context,
+            Start start,
+            RereadHints lessons,
+            CatalogStore catalogs,
+            MirrorWriter mirrorWriter,
+            Supplier<ExactReader> readers) {
+        Optional<Bookmark> continued = start.continued();
+        this.start = start;
+        this.lessons = lessons;
+        this.catalogs = catalogs;
+        this.mirrorWriter = mirrorWriter;
+        this.database = start.database();
+        this.lineage = start.lineage();
+        this.standbys = new Standbys(database);
+        this.receipts = new Receipts(database);
+        this.catalog = new MirrorCatalog(start.catalog(), mirrorWriter);
+        this.housekeeper = new Housekeeper(database, start.keptAttributes(), this::leaveSlot);
+        this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
+        this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper);
+        this.readers = readers;
+        this.upkeep =
+                new InPlaceDdl(catalog, new StoredRows(mirrorWriter, this::atLastCommit), housekeeper::announceView);
+        this.auditor = new SourceAuditor(context.config(), database, receipts, catalog, housekeeper, new Published());
+        boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
+        this.slot = new SlotReader(context.config(), database, start.from(), binary);
+        var lookAhead = new LookAhead(slot.queue());
+        this.changes = new ChangeDecoder(
+                catalog,
+                upkeep,
+                mirrorWriter,
+                copier,
+                housekeeper::announce,
+                housekeeper.facts(),
+                lookAhead,
+                RowLimit.of(context.config()),
+                database.messagePrefix(),
+                receipts,
+                this::prefersCopy);
+        this.streamed =
+                new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
+        this.lastCommit = start.from();
+        this.catalogKey = continued.map(Bookmark::catalog).orElse("");
+        // A catalog of version 0.2.0 is whole only with its own bookmark, so no other may name it.
+        this.savedRevision = continued.filter(last -> last.copiedThrough() == 0).isPresent() ? catalog.revision() : -1;
+        this.complete = continued.filter(Bookmark::complete).isPresent();
+        this.stage = continued.isPresent()
+                ? Stage.REPLAYING
+                : start.recovery().isPresent() ? Stage.REBUILDING : Stage.FOLLOWING;
+    }
+
+    /**
+     * A resume starts some copies over, and a job that keeps making new tables would ask for one each time. So beside such
+     * a copy, a table that is newer than this follower is copied again instead. Nobody sees that while rebuilding.
+     */
+    private boolean prefersCopy(MirroredTable table) {
+        return stage == Stage.REBUILDING
+                || (table.id() >= start.catalog().nextId() && table.startedEmpty() && copier.wouldLoseMuch());
+    }
+
+    /** A PostgreSQL that is shutting down waits for the slot's reader to go. */
+    private void leaveSlot() {
+        slot.close();
+        standbys.close();
+        receipts.close();
+    }
+
+    private void doubtPrimary(ResumeRequest doubt) {
+        lessons.doubtsPrimary = true;
+        housekeeper.fail(doubt);
+    }
+
+    /** Called once. If it fails, this follower must still be closed. */
+    void begin() {
+        standbys.connect();
+        receipts.connect();
+        if (stage == Stage.REBUILDING) {
+            catalog.dropAll(start.sameHistory());
+        }
+        start.continued().ifPresent(last -> {
+            Supplier<Snapshot> mirror =
+                    Suppliers.memoize(() -> readers.get().withPartialCopiesAt(new Position(last.position())));
+            last.copies().forEach(copy -> copier.resume(copy, mirror));
+        });
+        if (stage != Stage.REPLAYING) {
+            lessons.unstreamedThrough = 0; // It was a place in another history.
+        }
+        // While rebuilding, having to read a transaction again would start all copies over.
+        slot.streamAfter(stage == Stage.REBUILDING ? Long.MAX_VALUE : lessons.unstreamedThrough);
+        slot.start();
+        primaryWatch.start();
+        housekeeper.start(catalog.stored().tables().stream()
+                .map(table -> table.source().oid())
+                .toList());
+    }
+
+    void read(Duration patience) {
+        housekeeper.check();
+        boolean copied = stage != Stage.REPLAYING && copier.step(lastCommit);
+        Duration wait = copied ? Duration.ZERO : catalog.unfinished().isEmpty() ? patience : COPY_PATIENCE;
+        try {
+            decode(wait);
+        } catch (ValueDecoder.TextNeeded e) {
+            throw switchToText(e);
+        } catch (DatabaseException e) {
+            throw e.isMissingFunction() && !lessons.needsText ? switchToText(e) : e;
+        } finally {
+            readingMirrorSince = OptionalLong.empty();
+        }
+    }
+
+    private ResumeRequest switchToText(RuntimeException cause) {
+        lessons.needsText = true;
+        return new ResumeRequest("the stream switches to text: " + cause.getMessage());
+    }
+
+    private void decode(Duration wait) {
+        long began = System.nanoTime();
+        for (int bytes = 0; bytes < BYTES_PER_READ; ) {
+            if (finishing != null && !finishing.getAsBoolean()) {
+                return;
+            }
+            finishing = null;
+            int taken = slot.queue().poll(bytes == 0 ? wait : Duration.ZERO, this::take);
+            receivedNanos = taken > 0 ? System.nanoTime() : receivedNanos;
+            silentNanos = System.nanoTime() - receivedNanos;
+            if (taken == 0 || receivedNanos - began > TIME_PER_READ.toNanos()) {
+                return;
+            }
+            bytes += taken;
+        }
+    }
+
+    private void take(byte[] bytes, int offset) {
+        if (streamed.take(message, bytes, offset)) {
+            return;
+        }
+        char type = message.of(bytes, offset).readByte();
+        switch (type) {
+            case 'B' -> {
+                long startOfCommit = message.readLong();
+                message.readLong(); // The time, which the commit repeats.
+                transaction = message.readInt();
+                changes.begin(transaction, startOfCommit, stage == Stage.REPLAYING);
+            }
+            case 'C' -> commit(Commit.read(message));
+            case 'c' -> commitStreamed(message.readInt(), Commit.read(message));
+            default -> changes.take(type, message);
+        }
+    }
+
+    private void commitStreamed(int id, Commit commit) {
+        boolean replaying = stage == Stage.REPLAYING;
+        transaction = id;
+        try {
+            // Unless it streams it, PostgreSQL skips an empty transaction. So a resume could not find that one again.
+            boolean counts = streamed.commit(id, commit.start(), replaying) || replaying;
+            finishing = () -> {
+                boolean done = streamed.replay(BYTES_PER_READ);
+                if (done && counts) {
+                    commit(commit);
+                }
+                return done;
+            };
+        } catch (StreamedTransactions.ReadAgain e) {
+            lessons.unstreamedThrough = commit.end();
+            throw new ResumeRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Optional<Snapshot> atLastCommit() {
+        readingMirrorSince = OptionalLong.of(readingMirrorSince.orElse(System.nanoTime()));
+        return stage == Stage.FOLLOWING
+                ? readers.get().at(new Position(lastCommit + start.positionShift()), Duration.ZERO)
+                : Optional.empty();
+    }
+
+    private void commit(Commit commit) {
+        upkeep.endTransaction().forEach(housekeeper::announce);
+        long end = commit.end();
+        long timeMicros = commit.timeMicros();
+        long previous = lastCommit;
+        lastCommit = end;
+        if (stage == Stage.REPLAYING) {
+            checkAgainstPublished(end, timeMicros);
+            return;
+        }
+        copier.atCommit(end);
+        auditor.excludeUnseenDdl(end, transaction, changes.writtenNames());
+        complete |= changes.hasListed()
+                && (stage == Stage.REBUILDING
+                        ? copier.hasOnlyRefusedLeft()
+                        : catalog.unfinished().isEmpty());
+        if (stage == Stage.REBUILDING && !complete) {
+            slot.confirm(previous); // A crash starts this copy over, so nobody reads that log again.
+            return;
+        }
+        if (stage == Stage.REBUILDING) {
+            copier.startOver("the slot has not held the log that its copy would resume from");
+            catalog.endCopyOfAll();
+            stage = Stage.FOLLOWING;
+            slot.streamAfter(end);
+        }
+        if (!lessons.followsChoice) {
+            lessons.followsChoice = housekeeper.isChoiceInForce(catalog.database());
+        }
+        long position = end + start.positionShift();
+        if (savedRevision != catalog.revision()) {
+            auditor.catalogChangedIn(transaction);
+        }
+        if (hasPublished && changes.hasListed()) {
+            auditor.beforeCommit(end);
+        }
+        if (savedRevision != catalog.revision()) {
+            catalogKey = catalogs.stage(position, catalog.stored());
+            savedRevision = catalog.revision();
+        }
+        var bookmark = new Bookmark(
+                start.history(),
+                start.run(),
+                lineage,
+                start.positionShift(),
+                previous,
+                end,
+                timeMicros,
+                catalogKey,
+                copier.progress(),
+                mirrorWriter.nextRowId(),
+                complete,
+                0,
+                Optional.empty());
+        mirrorWriter.commit(position, timeMicros, () -> bookmark.toCursor(start.identity()));
+        commits.increment();
+    }
+
+    private void checkAgainstPublished(long end, long timeMicros) {
+        Bookmark published = start.published().orElseThrow();
+        if (end == published.commit() && timeMicros == published.commitTime()) {
+            stage = Stage.FOLLOWING;
+        } else if (end >= published.commit()) {
+            lessons.lostHistory = OptionalLong.of(published.history());
+            throw new ResumeRequest("the database's log does not hold the last published commit");
+        }
+    }
+
+    /** Returns once no failover can lose the commit. Any thread may call it. */
+    void awaitStandbys(Bookmark bookmark) {
+        standbys.await(bookmark.commit());
+    }
+
+    /** Any thread may call it. */
+    void published(Bookmark bookmark) {
+        if (bookmark.history() == start.history() && stage == Stage.FOLLOWING) {
+            publishedPosition = bookmark.position();
+            hasPublished = true;
+            slot.confirm(bookmark.restartPoint());
+        }
+    }
+
+    /** See {@link io.tidewater.capture.ChangeSource#acknowledgedPosition}. */
+    CompletableFuture<Long> acknowledgedPosition() {
+        return housekeeper.nextLogEnd().thenApply(end -> end + start.positionShift());
+    }
+
+    /** Any thread may ask. */
+    Progress progress() {
+        return new Progress(
+                start.recovery().filter(_ -> !hasPublished),
+                Stream.concat(auditor.status().stream(), copier.status().stream())
+                        .toList(),
+                housekeeper.lockWait(),
+                standbys.problem().or(receipts::problem),
+                primaryWatch.problems(),
+                housekeeper.health(),
+                start.positionShift(),
+                commits.sum(),
+                copier.copiedRows(),
+                auditor.comparedRows(),
+                auditor.repairs(),
+                slot.catchUps(),
+                slot.failedCatchUps(),
+                slot.standbyStretches(),
+                slot.stalls(),
+                Duration.ofNanos(silentNanos),
+                Duration.ofNanos(System.nanoTime() - readingMirrorSince.orElse(System.nanoTime())),
+                slot.queue().streamedMessages());
+    }
+
+    record Progress(
+            Optional<String> recovery,
+            List<String> copies,
+            Optional<String> lockWait,
+            Optional<String> standbyWait,
+            List<String> hostProblems,
+            Optional<Housekeeper.Health> health,
+            long positionShift,
+            long commits,
+            long copiedRows,
+            long auditedRows,
+            long auditRepairs,
+            long catchUps,
+            long failedCatchUps,
+            long standbyStretches,
+            long stalls,
+            Duration streamSilence,
+            Duration mirrorRead,
+            long streamedMessages) {}
+
+    private final class Published implements SourceAuditor.Mirror {
+        @Override
+        public ExactReader open() {
+            return readers.get();
+        }
+
+        @Override
+        public long publishedPosition() {
+            return publishedPosition;
+        }
+
+        @Override
+        public long positionOf(long placeInLog) {
+            return placeInLog + start.positionShift();
+        }
+    }
+
+    @Override
+    public void close() {
+        try (primaryWatch;
+                slot;
+                standbys;
+                receipts;
+                auditor;
+                streamed;
+                housekeeper) {
+            copier.close();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.tidewater.postgres.connection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.base.UserError;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A libpq URL in the JDBC driver's terms. */
+public record SourceUrl(String hosts, String database, ImmutableMap<String, String> properties) {
+    private static final String TARGET = "targetServerType";
+    private static final Pattern URL =
+            Pattern.compile("postgres(?:ql)?://(?:([^:@/]*)(?::([^@/]*))?@)?([^/?@]+)(?:/([^?]*))?(?:\\?(.*))?");
+    private static final ImmutableMap<String, String> DRIVER_NAMES = ImmutableMap.of(
+            "user", "user",
+            "password", "password",
+            "sslmode", "sslmode",
+            "sslrootcert", "sslrootcert",
+            "sslcert", "sslcert",
+            "sslkey", "sslkey",
+            "sslpassword", "sslpassword",
+            "channel_binding", "channelBinding",
+            "connect_timeout", "connectTimeout",
+            "application_name", "ApplicationName");
+
+    public static SourceUrl parse(String url) {
+        Matcher parts = URL.matcher(url);
+        if (!parts.matches()) {
+            // The text may hold a password, so it is not repeated.
+            throw new UserError("The source's address must look like postgresql://user:password@host:5432/database.");
+        }
+        Map<String, String> properties = new HashMap<>();
+        properties.put("user", parts.group(1) == null ? System.getProperty("user.name") : decode(parts.group(1)));
+        String password = parts.group(2) == null ? System.getenv("PGPASSWORD") : decode(parts.group(2));
+        if (password != null) {
+            properties.put("password", password);
+        }
+        for (String option :
+                Splitter.on('&').omitEmptyStrings().split(Objects.requireNonNullElse(parts.group(5), ""))) {
+            List<String> pair = Splitter.on('=').limit(2).splitToList(option);
+            String name = DRIVER_NAMES.get(pair.getFirst());
+            if (name != null && pair.size() == 2) {
+                properties.put(name, decode(pair.getLast()));
+            } else if (!pair.getFirst().equals("target_session_attrs")) {
+                throw new UserError("The source's address has the option '%s'. It may have %s."
+                        .formatted(pair.getFirst(), String.join(", ", DRIVER_NAMES.keySet())));
+            }
+        }
+        String database =
+                parts.group(4) == null || parts.group(4).isEmpty() ? properties.get("user") : decode(parts.group(4));
+        return new SourceUrl(parts.group(3), requireNonNull(database), ImmutableMap.copyOf(properties));
+    }
+
+    public List<String> eachHost() {
+        return Splitter.on(',').splitToList(hosts);
+    }
+
+    SourceUrl only(String host) {
+        return new SourceUrl(host, database, properties);
+    }
+
+    /** The same address for reaching a standby, if it names several hosts. */
+    Optional<SourceUrl> standby() {
+        return Optional.of(hosts)
+                .filter(it -> it.contains(","))
+                .map(_ -> new SourceUrl(
+                        hosts,
+                        database,
+                        ImmutableMap.<String, String>builder()
+                                .putAll(properties)
+                                .put(TARGET, "secondary")
+                                .buildOrThrow()));
+    }
+
+    /** Holds the credentials. Of several hosts it picks the primary, unless it is for a {@link #standby}. */
+    public String jdbcUrl() {
+        var url = new StringJoiner(
+                "&", "jdbc:postgresql://%s/%s?".formatted(hosts, URLEncoder.encode(database, UTF_8)), "");
+        properties.forEach((name, value) -> url.add(name + "=" + URLEncoder.encode(value, UTF_8)));
+        return (hosts.contains(",") && !properties.containsKey(TARGET) ? url.add(TARGET + "=primary") : url).toString();
+    }
+
+    @Override
+    public String toString() {
+        return hosts + "/" + database;
+    }
+
+    private static String decode(String text) {
+        try {
+            return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+        } catch (IllegalArgumentException _) {
+            throw new UserError("The source's address has a % that is not followed by two hexadecimal digits.");
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Connecting to the mirrored database. */
+package io.tidewater.postgres.connection;

@@ -1,0 +1,68 @@
+package io.tidewater.postgres.copy;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.disk.LocalStore;
+import io.tidewater.postgres.read.PageRange;
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.RowLimit;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What the copies share. It lasts while any table awaits one. */
+final class CopyResources implements AutoCloseable {
+    private static final int PIECES_PER_SECOND = 4;
+    private static final int ROWS_PER_PAGE = 200;
+
+    final MirrorWriter mirrorWriter;
+    final Copier.Requests requests;
+    final Surveyor surveyor;
+    final CopyReaders readers;
+    final LocalStore keys;
+    final RateLimiter rowsPerSecond;
+    final LongAdder copiedRows;
+    final RowLimit rowLimit;
+    final int workers;
+
+    /** A low rate makes pieces small, so that they come evenly and tables can take turns. */
+    final long pagesPerPiece;
+
+    private final Path folder;
+    private final AtomicLong files = new AtomicLong();
+
+    CopyResources(
+            NodeContext context,
+            SourceDatabase database,
+            MirrorWriter mirrorWriter,
+            Copier.Requests requests,
+            LongAdder copiedRows) {
+        long rate = context.get(Settings.SOURCE_COPY_RATE);
+        this.copiedRows = copiedRows;
+        this.mirrorWriter = mirrorWriter;
+        this.requests = requests;
+        this.rowLimit = RowLimit.of(context.config());
+        this.workers = Math.toIntExact(context.get(Settings.SOURCE_COPY_WORKERS));
+        this.folder = context.self().dataDir();
+        this.surveyor = new Surveyor(database);
+        this.readers = new CopyReaders(database, workers);
+        this.keys = LocalStore.temporary(folder.resolve("copied-keys"));
+        this.rowsPerSecond = RateLimiter.create((double) rate);
+        this.pagesPerPiece = Math.clamp(rate / PIECES_PER_SECOND / ROWS_PER_PAGE, 1, PageRange.USUAL_PAGES);
+    }
+
+    /** Any thread may ask. */
+    Path newFile() {
+        return folder.resolve("copy-spool-" + files.incrementAndGet());
+    }
+
+    @Override
+    public void close() {
+        try (keys;
+                readers) {
+            surveyor.close();
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package io.tidewater.postgres.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.postgres.read.Leaf;
+import io.tidewater.postgres.read.OwnerSession;
+import io.tidewater.postgres.read.PageRange;
+import io.tidewater.postgres.read.SourceTableReader;
+import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.schema.SourceTable;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a table's pages. It surveys the table, has pieces read ahead, and gives them out in order, each once
+ * the stream has brought every commit that its snapshot sees.
+ */
+final class PageSweep implements AutoCloseable {
+    private static final Duration LOCK_PATIENCE = Duration.ofMillis(200);
+
+    /** Giving up would lose the snapshot, and with it all that was read. */
+    private static final Duration SHARED_LOCK_PATIENCE = Duration.ofSeconds(30);
+
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
+    /** Fills a piece, on a reader's thread. */
+    interface Filler {
+        void fill(OwnerSession.Visit visit, Piece piece, boolean isLast);
+    }
+
+    /** The first page that has not been given out. */
+    record Place(long leaf, long file, long page) {
+        static final Place START = new Place(0, 0, 0);
+
+        static Place after(PageRange range) {
+            return new Place(range.leaf().oid(), range.leaf().file(), range.end());
+        }
+
+        long firstPageOf(Leaf other) {
+            return other.oid() > leaf ? 0 : other.oid() < leaf ? other.pages() : Math.min(page, other.pages());
+        }
+    }
+
+    private final CopyResources workshop;
+    private final CompletableFuture<Surveyor.Survey> survey;
+    private final Deque<CompletableFuture<Piece>> ahead = new ArrayDeque<>();
+    private final long pagesPerPiece;
+    private final SourceTable table;
+    private final Set<Long> only;
+    private final Place start;
+    private @Nullable Iterator<PageRange> ranges;
+    private long pages;
+    private long pagesLeft;
+    private long renewedNanos = System.nanoTime();
+    private boolean closed;
+
+    /** @param oneSnapshot whether all pieces are read at the survey's snapshot, which then lasts as long */
+    PageSweep(CopyResources workshop, SourceTable table, Place start, long pagesPerPiece, boolean oneSnapshot) {
+        this(workshop, table, Set.of(), start, pagesPerPiece, oneSnapshot);
+    }
+
+    /** @param only the leaves to read, or none for all */
+    PageSweep(
+            CopyResources workshop,
+            SourceTable table,
+            Set<Long> only,
+            Place start,
+            long pagesPerPiece,
+            boolean oneSnapshot) {
+        this.only = only;
+        this.workshop = workshop;
+        this.table = table;
+        this.start = start;
+        this.pagesPerPiece = pagesPerPiece;
+        this.survey = workshop.surveyor.survey(table, oneSnapshot);
+        var _ = survey.thenRun(workshop.requests::tick);
+    }
+
+    /** Empty while it waits for the table's writers. Like the other methods, it throws what the background threw. */
+    Optional<VisibleTransactions> surveyed() {
+        if (!survey.isDone()) {
+            return Optional.empty();
+        }
+        Surveyor.Survey found = resultOf(survey);
+        if (!closed && System.nanoTime() - renewedNanos > RENEWAL_INTERVAL.toNanos()) {
+            renewedNanos = System.nanoTime();
+            found.shared().ifPresent(workshop.surveyor::renew); // So a capture that stands still lets go of it.
+        }
+        if (ranges == null) {
+            List<Leaf> leaves = found.leaves().stream()
+                    .filter(leaf -> only.isEmpty() || only.contains(leaf.oid()))
+                    .toList();
+            if (leaves.stream().anyMatch(leaf -> leaf.oid() == start.leaf() && leaf.file() != start.file())) {
+                throw new TableCopy.StartOver("its rows have moved since its copy began");
+            }
+            pages = leaves.stream().mapToLong(Leaf::pages).sum();
+            pagesLeft = leaves.stream()
+                    .mapToLong(leaf -> leaf.pages() - start.firstPageOf(leaf))
+                    .sum();
+            ranges = Iterators.concat(Iterators.transform(
+                    leaves.iterator(), leaf -> leaf.ranges(start.firstPageOf(leaf), pagesPerPiece)));
+        }
+        return Optional.of(found.snapshot());
+    }
+
+    /** Starts reading pieces until so many are ahead. */
+    void readAhead(int pieces, IntSupplier numbers, Filler filler) {
+        while (ranges != null && ranges.hasNext() && ahead.size() < pieces) {
+            PageRange range = ranges.next();
+            boolean isLast = !ranges.hasNext();
+            int number = numbers.getAsInt();
+            Optional<String> shared = survey.join().shared().map(Surveyor.Shared::name);
+            // Labels and names are printed as they are now, whatever the snapshot, so their notices must come first.
+            boolean isSpelled = !table.spellings().isEmpty();
+            CompletableFuture<Piece> read = workshop.readers.submit(session -> session.visit(
+                    range.leaf(), shared, shared.isPresent() ? SHARED_LOCK_PATIENCE : LOCK_PATIENCE, visit -> {
+                        SourceTableReader.requireFit(visit, table, range.leaf(), range.condition(), workshop.rowLimit);
+                        var piece = new Piece(
+                                number,
+                                range,
+                                shared.isPresent() ? survey.join().snapshot() : visit.snapshot(),
+                                workshop.newFile());
+                        try {
+                            filler.fill(visit, piece, isLast);
+                            if (isSpelled) {
+                                piece.due = visit.endOfLog();
+                            }
+                        } catch (RuntimeException e) {
+                            piece.close();
+                            throw e;
+                        }
+                        return piece;
+                    }));
+            if (shared.isEmpty() || isSpelled) {
+                var _ = read.thenRun(workshop.requests::tick);
+            }
+            ahead.add(read);
+        }
+    }
+
+    /** The next piece, if its time has come. */
+    @Nullable
+    Piece poll(long streamedThrough) {
+        if (ahead.isEmpty() || !ahead.element().isDone()) {
+            return null;
+        }
+        Piece piece = resultOf(ahead.element());
+        if (streamedThrough < piece.due || (piece.rows() > 0 && !workshop.rowsPerSecond.tryAcquire(piece.rows()))) {
+            return null;
+        }
+        pagesLeft -= piece.range.pages();
+        return ahead.remove().join();
+    }
+
+    boolean isOver(long streamedThrough) {
+        return ranges != null
+                && !ranges.hasNext()
+                && ahead.isEmpty()
+                && streamedThrough >= survey.join().snapshot().endOfLog();
+    }
+
+    int piecesAhead() {
+        return ahead.size();
+    }
+
+    /** Empty until it has been {@link #surveyed}. */
+    OptionalLong pagesLeft() {
+        return ranges == null ? OptionalLong.empty() : OptionalLong.of(pagesLeft);
+    }
+
+    long percent() {
+        return 100 * (pages - pagesLeft) / Math.max(1, pages);
+    }
+
+    /** Waits for a task, and throws what it threw. */
+    @CanIgnoreReturnValue
+    static <T> T resultOf(CompletableFuture<T> task) {
+        try {
+            return task.join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        survey.cancel(false);
+        if (survey.state() == Future.State.SUCCESS) {
+            workshop.surveyor.release(survey.join());
+        }
+        for (CompletableFuture<Piece> read : ahead) {
+            var _ = read.thenAccept(Piece::close);
+        }
+    }
+}

@@ -1,0 +1,368 @@
+package io.tidewater.postgres.decode;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.facts.FactWriter;
+import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.OmittedValues;
+import io.tidewater.postgres.rows.PartialUpdate;
+import io.tidewater.postgres.rows.RowIndex;
+import io.tidewater.postgres.rows.RowLimit;
+import io.tidewater.postgres.rows.UnfitValueException;
+import io.tidewater.postgres.rows.WrittenNames;
+import io.tidewater.postgres.schema.InPlaceDdl;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.Notice;
+import io.tidewater.postgres.slot.Message;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.Refill;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each event inside a transaction where it belongs: to the mirror, to the copy of its table, or nowhere. */
+public final class ChangeDecoder {
+    private static final String MISFIT = "a change is too large, or does not fit the rows that the mirror has";
+
+    private final MirrorCatalog catalog;
+    private final InPlaceDdl upkeep;
+    private final MirrorWriter mirrorWriter;
+    private final Copier copier;
+    private final LongConsumer announce;
+    private final FactWriter facts;
+    private final LookAhead lookAhead;
+    private final String noticePrefix;
+    private final Receipts receipts;
+    private final Predicate<MirroredTable> prefersCopy;
+    private final DoubtfulNotices doubtful;
+    private final Map<Long, RelationLayout> relations = new HashMap<>();
+    private final Map<Long, RowEvents> decoders = new HashMap<>();
+    private final RowEvents.Scratch scratch;
+    private final RowEvents.Scratch aheadScratch;
+    private final RowLimit limit;
+    private final RowEvents.Changes toMirror;
+    private final RowEvents.Changes toCopy;
+    private long catalogRevision = -1;
+
+    private int transaction;
+    private long startOfCommit;
+    private boolean alreadyPublished;
+    private boolean listed;
+
+    /** Why the change in hand cannot be passed on, should it turn out so. */
+    private String misfit = MISFIT;
+
+    /**
+     * @param announce asks for a fresh description of the table with an oid
+     * @param facts takes the same requests for the database's attributes
+     * @param prefersCopy whether copying a table again costs less than a resume, if its rows turn out to need an index
+     *     or notes
+     */
+    public ChangeDecoder(
+            MirrorCatalog catalog,
+            InPlaceDdl upkeep,
+            MirrorWriter mirrorWriter,
+            Copier copier,
+            LongConsumer announce,
+            FactWriter facts,
+            LookAhead lookAhead,
+            RowLimit limit,
+            String noticePrefix,
+            Receipts receipts,
+            Predicate<MirroredTable> prefersCopy) {
+        this.prefersCopy = prefersCopy;
+        this.receipts = receipts;
+        this.lookAhead = lookAhead;
+        this.limit = limit;
+        this.aheadScratch = new RowEvents.Scratch(limit);
+        this.scratch = new RowEvents.Scratch(limit);
+        this.catalog = catalog;
+        this.mirrorWriter = mirrorWriter;
+        this.copier = copier;
+        this.announce = announce;
+        this.facts = facts;
+        this.noticePrefix = noticePrefix;
+        this.upkeep = upkeep;
+        this.doubtful = new DoubtfulNotices(catalog, upkeep, announce, facts);
+        this.toMirror = new RowEvents.Changes() {
+            @Override
+            public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
+                return (operation != Operation.DELETE || mayDelete(table))
+                        && mirrorWriter.row(table, operation, row.buffer(), 0, row.length());
+            }
+
+            @Override
+            public boolean accept(MirroredTable table, PartialUpdate update) {
+                if (update.omitted().stream()
+                        .anyMatch(index -> Refill.since(table.schema().columns().get(index))
+                                .isPresent())) {
+                    return misfit("an update left out a large value of a column that is being read again");
+                }
+                if (!mayComplete(table)) {
+                    return false;
+                }
+                Optional<byte[]> row = mirrorWriter
+                        .omittedValues()
+                        .complete(table, update, () -> upcomingKeys(table))
+                        .filter(whole -> whole.length <= limit.bytes());
+                if (row.isEmpty()) {
+                    return misfit("an update left out a large value that the mirror lacks, or makes its row too large");
+                }
+                boolean moves = update.changesKey(table.schema());
+                return (!moves
+                                || mirrorWriter.row(
+                                        table, Operation.DELETE, update.formerKey(), 0, update.formerKey().length))
+                        && mirrorWriter.row(
+                                table, moves ? Operation.INSERT : Operation.UPDATE, row.get(), 0, row.get().length);
+            }
+        };
+        this.toCopy = new RowEvents.Changes() {
+            @Override
+            public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
+                copier.change(table, startOfCommit, transaction, operation, row);
+                return true;
+            }
+
+            @Override
+            public boolean accept(MirroredTable table, PartialUpdate update) {
+                return mayComplete(table)
+                        && copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table));
+            }
+        };
+    }
+
+    /** @param published whether the mirror has this transaction, so that only a resumed copy still needs it */
+    public void begin(int id, long commitStart, boolean published) {
+        transaction = id;
+        startOfCommit = commitStart;
+        alreadyPublished = published;
+    }
+
+    public void take(char type, Message message) {
+        switch (type) {
+            case 'I', 'U', 'D' -> row(type, message);
+            case 'T' -> truncate(truncated(message));
+            case 'R' -> relation(RelationLayout.read(message));
+            case 'M' -> LoggedNotice.read(message, noticePrefix).ifPresent(this::notice);
+            case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
+            default -> throw unknown(type);
+        }
+    }
+
+    public WrittenNames writtenNames() {
+        return scratch.names;
+    }
+
+    RowEvents.Scratch newScratch() {
+        return new RowEvents.Scratch(limit);
+    }
+
+    static IllegalStateException unknown(char type) {
+        return new IllegalStateException("PostgreSQL sent a message of the unknown type " + type);
+    }
+
+    /** Whether every table has been described. */
+    public boolean hasListed() {
+        return listed;
+    }
+
+    void notice(LoggedNotice logged) {
+        if (logged.isTick()) {
+            return;
+        }
+        receipts.brought(logged.place);
+        if (alreadyPublished) {
+            return;
+        }
+        switch (receipts.judge(transaction, logged.place)) {
+            case GENUINE -> follow(logged.notice());
+            case DOUBTFUL -> followUnproven(logged, doubtful::follow);
+            case OLD -> followUnproven(logged, this::follow);
+            case FORGED -> {}
+        }
+    }
+
+    /** A forgery may parse and make no sense. These failures, unlike the store's or the database's, would come at every resume. */
+    private static void followUnproven(LoggedNotice logged, Consumer<Notice> follower) {
+        try {
+            follower.accept(logged.doubtfulNotice());
+        } catch (NullPointerException
+                | IllegalArgumentException
+                | IllegalStateException
+                | IndexOutOfBoundsException
+                | NoSuchElementException e) {
+            throw new UnreadableNotice(e);
+        }
+    }
+
+    private void follow(Notice notice) {
+        switch (notice) {
+            case Notice.Described described -> upkeep.describe(described);
+            case Notice.Renamed renamed -> upkeep.renamed(renamed);
+            case Notice.Rewritten(long oid) -> {
+                upkeep.settle();
+                catalog.rowsChanged(oid, "its rows changed without row events");
+            }
+            case Notice.Recomputed recomputed -> upkeep.recomputed(recomputed);
+            case Notice.Rewriting rewriting -> catalog.files().explain(rewriting);
+            case Notice.Dropped dropped -> upkeep.dropped(dropped);
+            case Notice.Doubted(long oid) -> announce.accept(oid);
+            case Notice.Learned learned -> catalog.learn(learned);
+            case Notice.View view -> {
+                if (catalog.learn(view)) {
+                    facts.doubtView(view.oid());
+                }
+            }
+            case Notice.Hiding hiding -> doubtful.hide(hiding);
+            case Notice.Routines routines -> doubtful.add(routines);
+            case Notice.Listed _ -> {
+                listed = true;
+                doubtful.listed();
+            }
+            case Notice.Tick _ -> {}
+        }
+    }
+
+    void relation(RelationLayout relation) {
+        relations.put(relation.oid(), relation);
+        decoders.remove(relation.oid());
+        copier.strays().forget(relation.oid());
+    }
+
+    /** The table that a change of this relation's rows goes to, if any. */
+    @Nullable
+    MirroredTable writing(Long leaf) {
+        upkeep.writing(leaf);
+        return catalog.ownerOf(leaf);
+    }
+
+    private void row(char type, Message message) {
+        Long leaf = message.readOid();
+        MirroredTable table = writing(leaf);
+        if (table == null) {
+            stray(leaf);
+            return;
+        }
+        boolean isCopied = catalog.isPending(table) || table.lacks(leaf);
+        if (isCopied ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
+            return;
+        }
+        try {
+            RowEvents events = decoderOf(leaf, table);
+            misfit = events == null ? "its columns in the log are not those of its description" : MISFIT;
+            if (events == null || !events.decode(type, message, isCopied ? toCopy : toMirror)) {
+                announce.accept(table.source().oid());
+                catalog.copyAgain(table, misfit);
+            }
+        } catch (UnfitValueException e) {
+            catalog.holdAsText(table, e);
+        }
+    }
+
+    /** False if the table is to be copied again, and indexed meanwhile. */
+    private boolean mayDelete(MirroredTable table) {
+        if (table.schema().hasRowId()
+                && !mirrorWriter.indexesRows(table)
+                && prefersCopy.test(table)
+                && mirrorWriter.startIndexing(table)) {
+            return misfit(RowIndex.WHY_NEEDED);
+        }
+        return true;
+    }
+
+    /** False if the table is to be copied again, and its rows noted meanwhile. */
+    private boolean mayComplete(MirroredTable table) {
+        OmittedValues values = mirrorWriter.omittedValues();
+        if (!values.tracks(table) && prefersCopy.test(table) && values.startTracking(table)) {
+            return misfit("its updates leave out large values, so its rows must be noted");
+        }
+        return true;
+    }
+
+    private boolean misfit(String reason) {
+        misfit = reason;
+        return false;
+    }
+
+    private void stray(long leaf) {
+        if (!alreadyPublished) {
+            copier.strays().changed(leaf, listed);
+        }
+    }
+
+    /** The tables and partitions that a truncation names. */
+    static Set<Long> truncated(Message message) {
+        int count = message.readInt();
+        message.readByte(); // CASCADE and RESTART IDENTITY, whose effects are listed anyway.
+        Set<Long> leaves = new LinkedHashSet<>();
+        for (int i = 0; i < count; i++) {
+            leaves.add(message.readOid());
+        }
+        return leaves;
+    }
+
+    void noteTruncation(Set<Long> leaves) {
+        upkeep.noteTruncation(leaves);
+    }
+
+    private void truncate(Set<Long> leaves) {
+        upkeep.settle();
+        noteTruncation(leaves);
+        leaves.stream().filter(leaf -> catalog.ownerOf(leaf) == null).forEach(this::stray);
+        for (MirroredTable table : leaves.stream()
+                .map(catalog::ownerOf)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList()) {
+            if (!wants(table)) {
+                continue;
+            }
+            if (!leaves.containsAll(table.source().leaves()) || !table.lacking().isEmpty()) {
+                upkeep.truncated(table, leaves);
+            } else if (catalog.isPending(table)) {
+                copier.truncated(table);
+            } else {
+                mirrorWriter.truncate(table);
+            }
+        }
+        upkeep.emptied(leaves);
+    }
+
+    private boolean wants(MirroredTable table) {
+        return catalog.isPending(table)
+                ? copier.wants(table, table.source().leaves().getFirst(), startOfCommit, alreadyPublished)
+                : !alreadyPublished;
+    }
+
+    private List<byte[]> upcomingKeys(MirroredTable table) {
+        return lookAhead.formerKeys(table, relations, aheadScratch);
+    }
+
+    private @Nullable RowEvents decoderOf(Long leaf, MirroredTable table) {
+        if (catalogRevision != catalog.revision()) {
+            catalogRevision = catalog.revision();
+            decoders.clear();
+        }
+        RowEvents known = decoders.get(leaf);
+        if (known != null) {
+            return known;
+        }
+        requireNonNull(relations.get(leaf))
+                .cellsOf(table.source())
+                .ifPresent(cells -> decoders.put(leaf, new RowEvents(table, cells, scratch)));
+        return decoders.get(leaf);
+    }
+}

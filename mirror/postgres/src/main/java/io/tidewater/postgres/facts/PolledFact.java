@@ -1,0 +1,158 @@
+package io.tidewater.postgres.facts;
+
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ColumnDomain;
+import io.tidewater.table.schema.Comment;
+import io.tidewater.table.schema.ForeignKey;
+import io.tidewater.table.schema.Namesake;
+import io.tidewater.table.schema.SourceNames;
+import io.tidewater.table.schema.SourceRole;
+import io.tidewater.table.schema.SourceRoutine;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A fact whose query gives names and values, and may read a large catalog whole. So it rests between looks. */
+final class PolledFact implements Fact {
+    private static final int REST_PER_WORK = 20;
+
+    private final String topic;
+    private final String query;
+    private Attributes found = Attributes.NONE;
+    private long dueNanos = System.nanoTime();
+
+    PolledFact(String topic, String query) {
+        this.topic = topic;
+        this.query =
+                "WITH found(name, value) AS MATERIALIZED (%s) SELECT * FROM found WHERE @mirror@.is_convertible(name || ' ' || value)"
+                        .formatted(query);
+    }
+
+    /** The {@link SourceNames}. Only a namesake can hide a table or view, so few names are ever listed. */
+    static PolledFact names() {
+        return new PolledFact(SourceNames.TOPIC, """
+                WITH namesakes AS MATERIALIZED (
+                  SELECT oid, relname, relnamespace FROM (
+                    SELECT oid, relname, relnamespace, holds_rows, count(*) FILTER (WHERE holds_rows) OVER (PARTITION BY relname) AS tables
+                    FROM pg_class, CAST(relkind IN ('r', 'p', 'v') AND NOT relispartition AS boolean) holds_rows
+                    WHERE relpersistence <> 't') relations
+                  WHERE CASE WHEN tables > holds_rows::int OR relname LIKE '%$changes' OR relnamespace = to_regnamespace('tidewater')
+                    THEN NOT holds_rows OR NOT (@mirror@.mirrors_view(oid) OR (@mirror@.is_published(oid) AND @mirror@.obstacle(oid) IS NULL)) END)
+                SELECT nspname, coalesce(json_agg(relname ORDER BY relname) FILTER (WHERE relname IS NOT NULL), '[]')::text
+                FROM pg_namespace n LEFT JOIN namesakes ON relnamespace = n.oid
+                WHERE nspname !~ '^pg_(toast|temp)' GROUP BY nspname""");
+    }
+
+    /** Each {@link Namesake}. Few databases have a column for which they matter. */
+    static Fact namesakes() {
+        return new PolledFact(Namesake.TOPIC, """
+                WITH kinds(kind, type) AS (
+                  SELECT kind, unnest(ARRAY[oid, typarray]) FROM pg_type JOIN (VALUES
+                    ('regproc', 'regproc'), ('regproc', 'regprocedure'), ('regoper', 'regoper'), ('regoper', 'regoperator'),
+                    ('regcollation', 'regcollation'), ('regconfig', 'regconfig'), ('regdictionary', 'regdictionary')
+                  ) naming(kind, type) ON oid = to_regtype(type)),
+                used AS MATERIALIZED (
+                  SELECT kind FROM kinds JOIN pg_attribute ON atttypid = type WHERE attrelid >= 16384
+                  UNION SELECT kind FROM kinds JOIN pg_type ON typbasetype = type),
+                objects(kind, id, schema, name, arguments) AS (
+                  SELECT 'regproc', oid, pronamespace, quote_ident(proname), proargtypes::oid[] FROM pg_proc WHERE 'regproc' IN (TABLE used)
+                  UNION ALL SELECT 'regoper', oid, oprnamespace, oprname::text, ARRAY[oprleft, oprright] FROM pg_operator WHERE 'regoper' IN (TABLE used)
+                  UNION ALL SELECT 'regcollation', oid, collnamespace, quote_ident(collname), NULL FROM pg_collation
+                  WHERE 'regcollation' IN (TABLE used) AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))
+                  UNION ALL SELECT 'regconfig', oid, cfgnamespace, quote_ident(cfgname), NULL FROM pg_ts_config WHERE 'regconfig' IN (TABLE used)
+                  UNION ALL SELECT 'regdictionary', oid, dictnamespace, quote_ident(dictname), NULL FROM pg_ts_dict WHERE 'regdictionary' IN (TABLE used))
+                SELECT kind || '.' || name, json_agg(json_build_object('type', kind, 'schema', nspname, 'name', name,
+                  'arguments', CASE WHEN arguments IS NULL THEN '' ELSE
+                    '(' || array_to_string(array_replace(arguments::regtype[]::text[], '-', 'NONE'), ',') || ')' END) ORDER BY id)::text
+                FROM objects JOIN pg_namespace n ON n.oid = schema WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)'
+                GROUP BY kind, name HAVING count(*) > 1 AND max(id::bigint) >= 16384""");
+    }
+
+    /** The record of {@link Exclusions}, which reading also brings up to date in the database. */
+    static Fact exclusions() {
+        return new PolledFact(Exclusions.RECORD, "SELECT key, value::text FROM jsonb_each(@mirror@.remember(false))");
+    }
+
+    /** Each {@link SourceRole}. */
+    static Fact roles() {
+        return new PolledFact(SourceRole.TOPIC, """
+                WITH closed AS MATERIALIZED (
+                  SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND NOT has_schema_privilege('public', oid, 'USAGE')),
+                starts AS MATERIALIZED (
+                  SELECT setrole, setdatabase, option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
+                  WHERE option_name = 'role' AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+                SELECT '', json_build_object('acts_as', '', 'schemas', ARRAY(SELECT nspname FROM closed ORDER BY 1))::text
+                UNION ALL SELECT r.rolname, json_build_object('acts_as', coalesce(a.rolname, r.rolname), 'schemas', ARRAY(
+                  SELECT nspname FROM closed WHERE has_schema_privilege(coalesce(a.oid, r.oid), oid, 'USAGE') ORDER BY 1))::text
+                FROM pg_roles r LEFT JOIN pg_roles a ON pg_has_role(r.oid, a.oid, 'MEMBER') AND a.rolname = (
+                  SELECT option_value FROM starts WHERE setrole IN (0, r.oid) ORDER BY setrole DESC, setdatabase DESC LIMIT 1)
+                WHERE r.rolcanlogin""");
+    }
+
+    /** Each {@link Comment} on what is mirrored, unless a table's are too large for a notice. */
+    static Fact comments() {
+        return new PolledFact(Comment.TOPIC, """
+                WITH commented AS MATERIALIZED (
+                  SELECT objoid, array_agg(objsubid) AS parts, array_agg(description) AS texts FROM pg_description
+                  WHERE classoid = 'pg_class'::regclass AND objoid >= 16384 GROUP BY objoid HAVING sum(octet_length(description)) < 1000000)
+                SELECT objoid::text, (
+                  SELECT coalesce(json_agg(json_build_object('column_id', part, 'text', text) ORDER BY part), '[]')::text
+                  FROM unnest(parts, texts) comments(part, text)
+                  WHERE part NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(objoid) WHERE NOT allowed))
+                FROM commented WHERE @mirror@.obstacle(objoid) IS NULL OR @mirror@.mirrors_view(objoid)""");
+    }
+
+    /** Each {@link ForeignKey} of a mirrored table. */
+    static Fact foreignKeys() {
+        return new PolledFact(ForeignKey.TOPIC, """
+                WITH keys AS MATERIALIZED (
+                  SELECT conrelid, json_agg(json_build_object('name', conname, 'column_ids', conkey, 'target', confrelid::bigint,
+                    'target_column_ids', confkey, 'on_update', confupdtype, 'on_delete', confdeltype, 'match', confmatchtype,
+                    'deferrable', condeferrable, 'deferred', condeferred, 'validated', convalidated) ORDER BY oid)::text AS keys
+                  FROM pg_constraint c WHERE contype = 'f' AND conparentid = 0 GROUP BY conrelid)
+                SELECT conrelid::text, keys FROM keys WHERE @mirror@.obstacle(conrelid) IS NULL""");
+    }
+
+    /** Each {@link ColumnDomain} of what is mirrored. The triggers announce nothing when a domain is altered. */
+    static Fact domains() {
+        return new PolledFact(ColumnDomain.TOPIC, """
+                WITH described AS MATERIALIZED (
+                  SELECT type, domain, depth FROM pg_type, unnest(ARRAY[oid, nullif(typarray, 0)]) type,
+                    @mirror@.describe_domains(type) WITH ORDINALITY domains(domain, depth) WHERE typtype = 'd'),
+                typed AS MATERIALIZED (
+                  SELECT attrelid, array_agg(attnum) AS numbers, array_agg(domain) AS domains, array_agg(depth) AS depths
+                  FROM pg_attribute JOIN described ON type = atttypid WHERE attrelid >= 16384 GROUP BY attrelid)
+                SELECT attrelid::text, (
+                  SELECT coalesce(json_agg(domain || jsonb_build_object('column_id', id) ORDER BY id, depth), '[]')::text
+                  FROM unnest(numbers, domains, depths) columns(id, domain, depth)
+                  WHERE id NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed))
+                FROM typed WHERE @mirror@.obstacle(attrelid) IS NULL OR @mirror@.mirrors_view(attrelid)""");
+    }
+
+    /** Each {@link SourceRoutine}. */
+    static PolledFact routines() {
+        return new PolledFact(SourceRoutine.TOPIC, "SELECT * FROM @mirror@.routines()");
+    }
+
+    /** The next read looks afresh. */
+    void hurry() {
+        dueNanos = System.nanoTime();
+    }
+
+    @Override
+    public String topic() {
+        return topic;
+    }
+
+    @Override
+    public Attributes read(SourceConnection link) {
+        long start = System.nanoTime();
+        if (start - dueNanos >= 0) {
+            found = Attributes.of(link.query(query, row -> Map.entry(row.getString(1), row.getString(2))).stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+            dueNanos = start + REST_PER_WORK * (System.nanoTime() - start);
+        }
+        return found;
+    }
+}

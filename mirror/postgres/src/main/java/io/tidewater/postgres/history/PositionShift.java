@@ -1,0 +1,64 @@
+package io.tidewater.postgres.history;
+
+import io.tidewater.base.HighestPosition;
+import io.tidewater.postgres.connection.SourceConnection;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What is added to a place in the log to make a position. It never falls, since readers hold positions that a restored
+ * bucket has forgotten. The bucket and the database each keep it, so it outlasts a restore of either.
+ */
+public final class PositionShift {
+    /** Far more log than the {@link HighestPosition} can have missed in a crash, or while its node stood by. */
+    private static final long MARGIN = 1L << 36;
+
+    /** A gigabyte a second, which is more log than capture can read. */
+    private static final long LOG_PER_MICROSECOND = 1000;
+
+    /** So that no wrong clock uses up the positions. */
+    private static final long MAX_MICROSECONDS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3650));
+
+    private PositionShift() {}
+
+    /**
+     * For a new copy that begins at a place in the log.
+     *
+     * @param highest see {@link HighestPosition}
+     * @param mayBeRestored whether bucket and database may both have gone back, so that perhaps only the clock tells how
+     *     far positions can have come
+     */
+    public static long from(
+            long place, SourceConnection link, Optional<Bookmark> published, long highest, boolean mayBeRestored) {
+        long kept = inDatabase(link);
+        long start = published
+                .map(last -> Math.max(
+                        place + Math.max(kept, last.positionShift()),
+                        last.position() + (mayBeRestored ? mostLogSince(last.commitTime(), link) : 0)))
+                .orElseGet(() -> place + kept + (mayBeRestored ? mostLogSince(earlierStart(link), link) : 0));
+        return (start < highest ? highest + MARGIN : start) - place;
+    }
+
+    /** When the server that capture last read had started, which was before any backup of its trace. Zero if it is this one. */
+    private static long earlierStart(SourceConnection link) {
+        return link.number("""
+                SELECT coalesce(extract(epoch FROM nullif((@mirror@.history() ->> 'server_start')::timestamptz,
+                  pg_postmaster_start_time())) * 1e6, 0)::bigint""");
+    }
+
+    /** @param micros zero if there is no such time */
+    private static long mostLogSince(long micros, SourceConnection link) {
+        long now = link.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint");
+        return micros == 0 ? 0 : LOG_PER_MICROSECOND * Math.clamp(now - micros, 0, MAX_MICROSECONDS);
+    }
+
+    /** Whether a later history than this commit's has been read from the database. */
+    public static boolean hasRisenSince(Bookmark last, SourceConnection link) {
+        return inDatabase(link) > last.positionShift();
+    }
+
+    private static long inDatabase(SourceConnection link) {
+        return link.number("SELECT coalesce((@mirror@.history() ->> 'position_shift')::bigint, 0)");
+    }
+}

@@ -1,0 +1,108 @@
+package io.tidewater.postgres.history;
+
+import com.google.common.collect.Maps;
+import io.tidewater.base.AdminClient;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterStatus.NodeStatus;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.HighestPosition;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.objects.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Asks the other nodes for their {@link HighestPosition}, in case this one's folder was lost or restored. A restore
+ * restarts every node, so each need answer only once.
+ */
+public final class Witnesses implements AutoCloseable {
+    /** From this node's start, time enough for those that were started with it. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    private final ClusterConfig config;
+    private final ObjectStore store;
+    private final HighestPosition highest;
+    private final List<NodeSpec> nodes;
+    private final CompletableFuture<Boolean> heard = new CompletableFuture<>();
+    private final Thread asker = Thread.ofVirtual().name("postgres-witnesses").unstarted(this::askAll);
+
+    /** @param highest is raised by an answer that is past the store's last position */
+    public Witnesses(NodeContext context, ObjectStore store, HighestPosition highest) {
+        this.config = context.config();
+        this.store = store;
+        this.highest = highest;
+        this.nodes = config.nodes().stream()
+                .filter(node -> node.role() != Role.STORE && !node.equals(context.self()))
+                .toList();
+    }
+
+    public void start() {
+        var _ = heard.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        asker.start();
+    }
+
+    /** A node that is down must not stop the mirror, so this gives up on it. It still counts when it answers. */
+    public void await() {
+        var _ = Environment.SYSTEM.await(heard, PATIENCE);
+    }
+
+    private void askAll() {
+        try {
+            for (List<NodeSpec> silent = ask(nodes); !silent.isEmpty(); silent = ask(silent)) {
+                Environment.SYSTEM.sleep(INTERVAL);
+            }
+            heard.complete(true);
+        } catch (CancellationException _) {
+            // Closed.
+        }
+    }
+
+    /** Returns those that must be asked again. */
+    private List<NodeSpec> ask(List<NodeSpec> some) {
+        var admin = new AdminClient(config);
+        List<NodeSpec> silent = new ArrayList<>();
+        Maps.toMap(some, admin::ask).forEach((node, reply) -> {
+            if (!take(reply.join())) {
+                silent.add(node);
+            }
+        });
+        return silent;
+    }
+
+    private boolean take(NodeStatus answer) {
+        Number gauge = answer.gauges().get(Gauges.HIGHEST_POSITION);
+        if (gauge == null) {
+            return false;
+        }
+        long seen = HighestPosition.fromGauge(gauge);
+        try {
+            // Read after the answer, so the store is behind it only if it has gone back.
+            if (seen > highest.value()
+                    && seen
+                            > Bookmark.newestCursor(config, store)
+                                    .map(it -> it.position().value())
+                                    .orElse(0L)) {
+                highest.note(seen);
+            }
+            return true;
+        } catch (CancellationException e) {
+            throw e;
+        } catch (RuntimeException _) {
+            return false; // Capture meets the same, and reports it.
+        }
+    }
+
+    @Override
+    public void close() {
+        asker.interrupt();
+    }
+}

@@ -1,0 +1,29 @@
+package io.tidewater.postgres.install;
+
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.connection.SourceConnection;
+import java.util.List;
+
+/** The application's own objects that use what is installed, such as a view of {@code current_position()}. */
+public final class Dependents {
+    /** A temporary object ends with its session anyway. */
+    private static final String NAMES = """
+            SELECT DISTINCT pg_describe_object(classid, objid, objsubid)
+            FROM pg_namespace n, LATERAL (
+              SELECT tableoid, oid FROM pg_proc WHERE pronamespace = n.oid AND proname <> 'guard' AND proname <> 'on_ddl'
+              UNION ALL SELECT tableoid, oid FROM pg_class WHERE relnamespace = n.oid
+              UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = n.oid) own(catalog, object)
+              JOIN pg_depend ON (refclassid, refobjid) = (catalog, object), pg_identify_object_as_address(classid, objid, 0)
+            WHERE nspname = '@mirror@' AND deptype = 'n' AND object_names[1] !~ '^(@mirror@|pg_temp[_0-9]*)([.]|$)' ORDER BY 1""";
+
+    private Dependents() {}
+
+    /** @throws UserError with their names, since uninstalling would drop them too */
+    public static void requireNone(SourceConnection link) {
+        List<String> names = link.query(NAMES, row -> row.getString(1));
+        if (!names.isEmpty()) {
+            throw new UserError(link.named("These use Tidewater's schema @mirror@, and would be dropped with it:")
+                    + "%n  - %s%nChange or drop them, and uninstall again.".formatted(String.join("\n  - ", names)));
+        }
+    }
+}

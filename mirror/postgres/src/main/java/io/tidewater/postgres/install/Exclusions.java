@@ -1,0 +1,187 @@
+package io.tidewater.postgres.install;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Streams;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Json;
+import io.tidewater.base.Setting;
+import io.tidewater.base.Settings;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ExcludedColumn;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What stays out of the mirror. The mirror keeps its own record of that, which outlasts all that is installed. */
+public final class Exclusions {
+    /** The topic of the database's attributes that holds what {@code remember} in {@code memory.sql} returns. */
+    public static final String RECORD = "exclusions";
+
+    /** The topic that holds the {@link #lastChoice} under which every table was last described. */
+    public static final String IN_FORCE = "choice";
+
+    static final String TRANSACTION = "transaction";
+
+    private Exclusions() {}
+
+    /** The settings that choose tables and columns, as far as they differ from their defaults. */
+    public static Attributes choice(ClusterConfig config) {
+        return Attributes.of(Stream.of(
+                        Settings.SOURCE_TABLES,
+                        Settings.SOURCE_EXCLUDE_TABLES,
+                        Settings.SOURCE_EXCLUDE_COLUMNS,
+                        Settings.SOURCE_ALLOW_TABLES,
+                        Settings.SOURCE_ALLOW_COLUMNS,
+                        Settings.SOURCE_REVISION)
+                .filter(setting -> !config.get(setting).toString().equals(setting.defaultText()))
+                .collect(Collectors.toMap(
+                        Setting::name, setting -> config.get(setting).toString())));
+    }
+
+    /** Whether a {@link #choice} sets this very pattern. */
+    static boolean sets(Attributes choice, Setting<String> setting, String pattern) {
+        return choice.get(setting.name()).stream()
+                .anyMatch(list -> Patterns.items(list).contains(pattern));
+    }
+
+    /** Names the last change of those settings, if there has been one. */
+    public static Attributes lastChoice(SourceConnection link) {
+        return Attributes.NONE.with(
+                TRANSACTION,
+                link.one("SELECT @mirror@.settings() ->> 'chosen_in'", row -> Optional.ofNullable(row.getString(1))));
+    }
+
+    /** Whether the database's settings may let in what these leave out, so that capture has yet to start with these. */
+    public static boolean awaitRestart(SourceConnection link, ClusterConfig config) {
+        return Installation.has(link, "settings") && !link.test("""
+                SELECT bool_and(CASE jsonb_typeof(value)
+                  WHEN 'object' THEN jsonb_exists_all(@mirror@.settings() -> key, ARRAY(SELECT jsonb_object_keys(value)))
+                  ELSE @mirror@.settings() -> key = value END)
+                FROM jsonb_each(?::jsonb) WHERE key ~ '_(tables|columns)$' AND key <> 'exclude_tables'
+                """, Json.text(InstalledSettings.of(config)));
+    }
+
+    /**
+     * Gives the database back what it may have forgotten.
+     *
+     * @param sameDatabase whether the catalog's oids still hold
+     */
+    public static void recall(
+            SourceConnection link, ClusterConfig config, MirrorCatalog.Stored catalog, boolean sameDatabase) {
+        Map<String, String> record = catalog.database().topic(RECORD).values();
+        ObjectNode memory = Json.MAPPER.createObjectNode();
+        if (record.isEmpty()) { // Version 0.3.0 kept only each table's excluded columns.
+            List<String> patterns = Patterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS));
+            for (MirroredTable table : catalog.tables()) {
+                memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
+            }
+        }
+        if (!record.containsKey("choices") && !catalog.equals(MirrorCatalog.Stored.EMPTY)) {
+            memory.putArray("choices").addPOJO(ChoiceHistory.UNKNOWN);
+        }
+        if (record.containsKey("excluded_columns") || catalog.tables().isEmpty()) {
+            // Installing again has taken the patterns on trust, and a new store has no record that vouches for them.
+            InstalledSettings.requireMatches(
+                    link,
+                    config,
+                    Attributes.NONE,
+                    (field, item) ->
+                            link.test("SELECT jsonb_exists(?::jsonb, ?)", record.getOrDefault(field, "{}"), item)
+                                    || withholdsBy(link, field, item));
+        }
+        record.forEach((key, json) -> memory.putRawValue(key, new RawValue(json)));
+        recall(link, memory, sameDatabase);
+    }
+
+    static void recall(SourceConnection link, JsonNode memory, boolean sameDatabase) {
+        link.update("SELECT @mirror@.recall(?::jsonb, ?)", Json.text(memory), sameDatabase);
+    }
+
+    private static boolean withholdsBy(SourceConnection link, String field, String pattern) {
+        String lists = field.equals("excluded_tables") ? "$.*.excluded_by" : "$.*.hidden[*].patterns";
+        return link.test(
+                "SELECT EXISTS (SELECT FROM jsonb_path_query(@mirror@.remembered(), ?::jsonpath) list WHERE jsonb_exists(list, ?))",
+                lists,
+                pattern);
+    }
+
+    /** The full names of the tables or columns that one pattern of a setting keeps out now. */
+    static List<String> keptOut(SourceConnection link, Setting<String> setting, String pattern) {
+        String query = setting.equals(Settings.SOURCE_EXCLUDE_TABLES) ? """
+                SELECT @mirror@.qualified_name(coalesce(pg_partition_root(oid), oid)) FROM pg_class
+                WHERE CASE WHEN relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384
+                  THEN ? = ANY (@mirror@.excluded_by(oid)) END""" : """
+                SELECT @mirror@.qualified_name(oid) || '.' || (hidden).name FROM (
+                  SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384 OFFSET 0) c,
+                  @mirror@.hidden_columns(oid) WHERE ? = ANY ((hidden).patterns)""";
+        return link.query(query, row -> row.getString(1), pattern);
+    }
+
+    /** The same by the mirror's {@link #RECORD}. */
+    static List<String> keptOut(Attributes record, Setting<String> setting, String pattern) {
+        Predicate<JsonNode> hasPattern =
+                list -> Streams.stream(list).anyMatch(it -> it.asText().equals(pattern));
+        Stream<JsonNode> tables = record.values().entrySet().stream()
+                .filter(entry -> entry.getKey().matches("[0-9]+"))
+                .map(entry -> Json.parse(entry.getValue().getBytes(UTF_8), JsonNode.class));
+        return setting.equals(Settings.SOURCE_EXCLUDE_TABLES)
+                ? tables.filter(table -> hasPattern.test(table.path("excluded_by")))
+                        .map(table -> table.path("name").asText())
+                        .toList()
+                : tables.flatMap(table -> Streams.stream(table.path("hidden"))
+                                .filter(column -> hasPattern.test(column.path("patterns")))
+                                .map(column -> table.path("name").asText() + "."
+                                        + column.path("name").asText()))
+                        .toList();
+    }
+
+    private record Hidden(int number, String name, List<String> patterns) {}
+
+    private record Note(long relation, String name, int lastColumn, List<Hidden> hidden) {}
+
+    private static Note noteOf(MirroredTable mirrored, List<String> patterns) {
+        SourceTable table = mirrored.source();
+        return new Note(
+                table.oid(),
+                table.toString(),
+                table.lastColumnNumber(),
+                ExcludedColumn.of(mirrored.schema()).stream()
+                        .map(column -> new Hidden(column.id(), column.name(), patterns))
+                        .toList());
+    }
+
+    /** A sentence each on the tables and the columns that stay out although no pattern names them, if there are any. */
+    public static List<String> withheld(SourceConnection link) {
+        return Stream.of(
+                        sentence(link, "the rows of an excluded table", Settings.SOURCE_ALLOW_TABLES, """
+                        SELECT @mirror@.qualified_name(oid) FROM pg_class
+                        WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 AND @mirror@.settings() -> 'excluded_tables' <> '{}'
+                          THEN starts_with(@mirror@.obstacle(oid), 'withheld') END ORDER BY 1"""),
+                        sentence(link, "the values of an excluded column", Settings.SOURCE_ALLOW_COLUMNS, """
+                        SELECT concat_ws('.', nspname, relname, (hidden).name) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+                          @mirror@.hidden_columns(c.oid)
+                        WHERE relkind IN ('r', 'p') AND CASE WHEN NOT named AND NOT allowed THEN @mirror@.obstacle(c.oid) IS NULL END
+                        ORDER BY 1"""))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static Optional<String> sentence(
+            SourceConnection link, String content, Setting<String> allowance, String query) {
+        return Optional.of(link.query(query, row -> row.getString(1)))
+                .filter(names -> !names.isEmpty())
+                .map(names -> "Withheld, since they may hold %s: %s. To mirror one, add it to %s."
+                        .formatted(content, Names.some(names), allowance.name()));
+    }
+}

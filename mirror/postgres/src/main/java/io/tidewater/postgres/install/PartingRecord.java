@@ -1,0 +1,72 @@
+package io.tidewater.postgres.install;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.DurableFiles;
+import io.tidewater.base.Json;
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.connection.SourceConnection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Carries the record of {@link Exclusions} from an uninstall to the next install. The mirror's own lacks what was
+ * withheld while capture was down or behind. It is a file, since uninstalling must work without the store.
+ */
+public final class PartingRecord {
+    private record Content(String database, JsonNode record) {}
+
+    private final Path file;
+
+    /** @param folder the cluster's */
+    public PartingRecord(Path folder) {
+        this.file = folder.resolve("withheld.json");
+    }
+
+    /** Whether an uninstall has begun since the last install. */
+    public boolean exists() {
+        return Files.exists(file);
+    }
+
+    /** Comes before an uninstall. One that was interrupted has left no pattern, so its file stays. */
+    public void save(SourceConnection link) {
+        if (!Installation.has(link, "remember")
+                || link.test(
+                        "SELECT @mirror@.settings() -> 'excluded_columns' = '{}' AND @mirror@.settings() -> 'excluded_tables' = '{}'")) {
+            return;
+        }
+        JsonNode record = link.one(
+                "SELECT (@mirror@.remember(false) - 'choice' - 'choices')::text",
+                row -> Json.parse(row.getString(1).getBytes(UTF_8), JsonNode.class));
+        try {
+            Path draft = Files.writeString(
+                    Files.createTempFile(file.getParent(), "withheld", ".draft"),
+                    Json.text(new Content(Installation.databaseIdentity(link), record)),
+                    StandardOpenOption.SYNC);
+            DurableFiles.syncName(Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE));
+        } catch (IOException e) {
+            throw new UserError("Cannot note in %s what is withheld: %s".formatted(file, e), e);
+        }
+    }
+
+    /** Like {@link Installation#install}, and gives the record back before capture can see the installation. */
+    public void install(SourceConnection link, ClusterConfig config) {
+        if (!exists()) {
+            Installation.install(link, config);
+            return;
+        }
+        try {
+            Content saved = Json.parse(Files.readAllBytes(file), Content.class);
+            boolean sameDatabase = saved.database().equals(Installation.databaseIdentity(link));
+            Installation.install(link, config, () -> {}, () -> Exclusions.recall(link, saved.record(), sameDatabase));
+            Files.delete(file);
+        } catch (IOException e) {
+            throw new UserError("Cannot take up %s, which says what was withheld: %s".formatted(file, e), e);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.tidewater.postgres.install;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.table.schema.Attributes;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Checks that a database can be mirrored, and says what mirroring will do to it. It changes nothing. */
+public final class Readiness {
+    private static final int MIN_VERSION = 150_000;
+
+    private Readiness() {}
+
+    /**
+     * Returns the plan, line by line.
+     *
+     * @throws UserError with each thing that is missing, and its fix
+     */
+    public static List<String> check(ClusterConfig config) {
+        return check(config, link -> InstalledSettings.requireMatches(link, config, Attributes.NONE));
+    }
+
+    /**
+     * The same for a mirror that exists. An exclusion may have outlived the name that it gives, and dropping it would let
+     * out what it withholds. So capture judges them, by the mirror's record.
+     */
+    public static List<String> checkAgain(ClusterConfig config) {
+        return check(config, _ -> {});
+    }
+
+    private static List<String> check(ClusterConfig config, Consumer<SourceConnection> checkExclusions) {
+        SourceDatabase database = SourceDatabase.of(config);
+        try (SourceConnection link = database.connect()) {
+            List<String> problems = problems(link, config);
+            if (problems.isEmpty()) {
+                problems.addAll(replicationProblem(database).stream().toList());
+            }
+            refuse(database, problems);
+            checkExclusions.accept(link);
+            // The installed functions know best what they would do. Closing the connection takes them away again.
+            link.run("BEGIN");
+            Ownership.claim(link);
+            Installation.installInTransaction(link, config);
+            refuse(database, Installation.outOfReach(link).values());
+            refuse(database, Clashes.fatal(link));
+            return plan(link, config);
+        }
+    }
+
+    private static void refuse(SourceDatabase database, Collection<String> problems) {
+        if (!problems.isEmpty()) {
+            throw new UserError(
+                    "%s cannot be mirrored yet:%n  - %s".formatted(database, String.join("\n  - ", problems)));
+        }
+    }
+
+    private static List<String> problems(SourceConnection link, ClusterConfig config) {
+        List<String> problems = new ArrayList<>();
+        BiConsumer<String, String> require = (condition, fix) -> {
+            if (!link.test("SELECT " + condition)) {
+                problems.add(fix);
+            }
+        };
+        long connections = config.get(Settings.SOURCE_COPY_WORKERS) + 15;
+        String user = link.one("SELECT quote_ident(current_user)", row -> row.getString(1));
+        require.accept(
+                "current_setting('server_version_num')::int >= " + MIN_VERSION,
+                "Upgrade it to PostgreSQL 15 or later.");
+        require.accept(
+                "current_setting('synchronous_standby_names') !~ '\\*'",
+                "Commits would wait for the mirror as for a standby. Name the standbys in synchronous_standby_names, without *.");
+        require.accept("NOT pg_is_in_recovery()", "It is a standby. Give the primary's address.");
+        require.accept(
+                "current_setting('wal_level') = 'logical'",
+                "Run ALTER SYSTEM SET wal_level = logical (on RDS, set rds.logical_replication; on Cloud SQL, cloudsql.logical_decoding), and restart PostgreSQL.");
+        require.accept(
+                "current_setting('max_replication_slots')::int >= 2 + (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> '@mirror@')",
+                "Two replication slots must be free, one of them for `verify`. Raise max_replication_slots, and restart PostgreSQL.");
+        require.accept(
+                "current_setting('max_wal_senders')::int >= 2 + (SELECT count(*) FROM pg_stat_replication)",
+                "Two WAL senders must be free. Raise max_wal_senders, and restart PostgreSQL.");
+        require.accept(
+                "current_setting('max_connections')::int >= %d + (SELECT count(*) FROM pg_stat_activity WHERE datid IS NOT NULL)"
+                        .formatted(connections),
+                "%d connections must be free. Raise max_connections, or lower source.copy_workers."
+                        .formatted(connections));
+        require.accept(
+                "rolsuper OR rolreplication OR EXISTS (SELECT FROM pg_roles g WHERE g.rolname = 'rds_replication' AND pg_has_role(g.oid, 'USAGE')) FROM pg_roles WHERE rolname = current_user",
+                "The role may not read the log. Run ALTER ROLE %1$s REPLICATION, or on RDS, GRANT rds_replication TO %1$s."
+                        .formatted(user));
+        require.accept(
+                "has_database_privilege(current_database(), 'CREATE')",
+                "The role may not create a schema and a publication. Run GRANT CREATE ON DATABASE %s TO %s."
+                        .formatted(link.one("SELECT quote_ident(current_database())", row -> row.getString(1)), user));
+        if (lacksEventTriggers(link)) {
+            problems.add(
+                    "The role may not create the event triggers that follow DDL. Run ALTER ROLE %1$s SUPERUSER, which you can take back after the first `up`. On RDS or Cloud SQL, GRANT rds_superuser or cloudsqlsuperuser TO %1$s."
+                            .formatted(user));
+        }
+        return problems;
+    }
+
+    /** Each managed service grants this in its own way, so only an attempt tells. */
+    private static boolean lacksEventTriggers(SourceConnection link) {
+        if (link.test("SELECT count(*) = 4 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@')")) {
+            return false;
+        }
+        try {
+            // The privilege is checked before the function is looked for.
+            link.run(
+                    link.named("CREATE EVENT TRIGGER @mirror@_probe ON sql_drop EXECUTE FUNCTION pg_catalog.absent()"));
+            return false;
+        } catch (DatabaseException e) {
+            return e.isRefusedPrivilege();
+        }
+    }
+
+    private static Optional<String> replicationProblem(SourceDatabase database) {
+        try (SourceConnection _ = database.connectForReplication(Map.of())) {
+            return Optional.empty();
+        } catch (DatabaseException e) {
+            return Optional.of(
+                    "A replication connection fails; a pooler cannot pass one on, so give the server's own address. "
+                            + e.getMessage());
+        }
+    }
+
+    private static List<String> plan(SourceConnection link, ClusterConfig config) {
+        long[] tables =
+                Installation.tables(link).stream().mapToLong(Long::longValue).toArray();
+        String all = "FROM (SELECT id::oid, @mirror@.obstacle(id::oid) FROM unnest(?::bigint[]) id) t(id, obstacle) ";
+        Function<String, List<String>> names = sql -> link.query(sql + " ORDER BY 1", row -> row.getString(1), tables);
+        List<String> lines = new ArrayList<>();
+        lines.add(
+                link.named("Creates the schema, publication and replication slot @mirror@, and four event triggers."));
+        add(lines, "Mirrors", names.apply("SELECT id::regclass::text " + all + "WHERE obstacle IS NULL"));
+        add(
+                lines,
+                "Sets REPLICA IDENTITY FULL, under a brief exclusive lock, so that updates log the old row of",
+                names.apply(
+                        "SELECT oid::regclass::text " + all + ", @mirror@.leaves(id) leaf JOIN pg_class ON oid = leaf "
+                                + "WHERE obstacle IS NULL AND relreplident <> 'f' AND @mirror@.needs_old_rows(id, leaf)"));
+        add(
+                lines,
+                "Leaves out the tables",
+                names.apply("SELECT format('%s (%s)', id::regclass, obstacle) " + all + "WHERE obstacle IS NOT NULL"));
+        add(
+                lines,
+                "Leaves out the columns",
+                names.apply(
+                        "SELECT format('%s.%I%s', id::regclass, attname, CASE WHEN attgenerated <> '' THEN ' (generated)' END) "
+                                + all
+                                + "JOIN pg_attribute ON attrelid = id WHERE obstacle IS NULL AND attnum > 0 AND NOT attisdropped "
+                                + "AND attnum NOT IN (SELECT attnum FROM @mirror@.mirrored_columns(id))"));
+        lines.add(
+                InstalledSettings.of(config).guard()
+                        ? "Adds a trigger to each mirrored table that refuses writes past source.max_backlog, even while Tidewater is down."
+                        : "Holds log until the mirror has it, without a bound, because source.guard is off.");
+        lines.addAll(Clashes.lesser(link));
+        return lines;
+    }
+
+    private static void add(List<String> lines, String action, List<String> names) {
+        if (!names.isEmpty()) {
+            lines.add("%s %s.".formatted(action, Names.some(names)));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package io.tidewater.postgres.rows;
+
+import io.tidewater.base.Position;
+import io.tidewater.capture.ChangeSink;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Passes changes to capture, and gives the rows of tables without a key their ids. Transactions come here whole
+ * and one at a time, and copied rows travel with whichever commits next. Only {@link Early} rows come before that.
+ */
+public final class MirrorWriter {
+    private static final long TRANSACTION = 0;
+
+    /** A shorter row hardly ever has a value that PostgreSQL stores out of line. */
+    private static final int LARGE_ROW_BYTES = 200;
+
+    private final ChangeSink sink;
+    private final RowIndex index;
+    private final OmittedValues omittedValues;
+    private final ByteOutput numbered = new ByteOutput();
+    private final RowWriter deletion = new RowWriter();
+
+    /** The tables whose copied rows may await the next commit. */
+    private final Set<Integer> unsettled = new HashSet<>();
+
+    private final Map<Integer, Watcher> watchers = new HashMap<>();
+    private long nextRowId;
+
+    /** Is told of every change to a table with a key. */
+    public interface Watcher {
+        void changed(MirroredTable table, byte[] row, int offset);
+
+        void truncated();
+    }
+
+    public MirrorWriter(ChangeSink sink, RowIndex index, OmittedValues omittedValues, long nextRowId) {
+        this.omittedValues = omittedValues;
+        this.sink = sink;
+        this.index = index;
+        this.nextRowId = nextRowId;
+    }
+
+    public long nextRowId() {
+        return nextRowId;
+    }
+
+    /**
+     * For a table without a key, the row is whole even in a delete, ends in a zero where its id belongs, and is never
+     * an update.
+     *
+     * @return false if the row to delete is not in the mirror
+     */
+    public boolean row(MirroredTable table, Operation operation, byte[] row, int offset, int length) {
+        return row(TRANSACTION, table, operation, row, offset, length);
+    }
+
+    private boolean row(
+            long transaction, MirroredTable table, Operation operation, byte[] row, int offset, int length) {
+        TableSchema schema = table.schema();
+        if (!schema.hasRowId()) {
+            if (operation != Operation.DELETE && omittedValues.tracks(table)) {
+                omittedValues.note(schema, row, offset, length);
+            }
+            Watcher watcher = watchers.isEmpty() ? null : watchers.get(table.id());
+            if (watcher != null) {
+                watcher.changed(table, row, offset);
+            }
+            sink.row(transaction, schema, operation, row, offset, length);
+            return true;
+        }
+        if (operation == Operation.DELETE) {
+            OptionalLong id = index.remove(table, row, offset, length);
+            id.ifPresent(found -> delete(schema, found));
+            return id.isPresent();
+        }
+        index.add(table, row, offset, length, nextRowId);
+        numbered.resize(0);
+        numbered.write(row, offset, length - 1);
+        numbered.writeZigZag(nextRowId++);
+        sink.row(transaction, schema, Operation.INSERT, numbered.array(), 0, numbered.size());
+        return true;
+    }
+
+    /**
+     * Inserts a row under a key that this incarnation of the table has never had. No older row can then be taken for it,
+     * so a short one need not be noted for {@link OmittedValues}.
+     */
+    public void rowUnderNewKey(MirroredTable table, byte[] row, int offset, int length) {
+        if (length < LARGE_ROW_BYTES
+                && table.lacking().isEmpty()) { // An attached partition's keys may have been here before.
+            sink.row(TRANSACTION, table.schema(), Operation.INSERT, row, offset, length);
+        } else {
+            row(table, Operation.INSERT, row, offset, length);
+        }
+    }
+
+    public OmittedValues omittedValues() {
+        return omittedValues;
+    }
+
+    /** For a table without a key whose rows are not {@linkplain #indexesRows indexed}, callers may use it too. */
+    public void delete(TableSchema schema, long rowId) {
+        deletion.begin(schema.columns().size());
+        schema.sourceColumns().forEach(_ -> deletion.addNull());
+        deletion.addLong(rowId);
+        sink.row(TRANSACTION, schema, Operation.DELETE, deletion.buffer(), 0, deletion.length());
+    }
+
+    public void watch(int tableId, Watcher watcher) {
+        watchers.put(tableId, watcher);
+    }
+
+    public void unwatch(int tableId) {
+        watchers.remove(tableId);
+    }
+
+    public void truncate(MirroredTable table) {
+        Optional.ofNullable(watchers.get(table.id())).ifPresent(Watcher::truncated);
+        index.clear(table);
+        sink.truncate(TRANSACTION, table.schema());
+    }
+
+    public void commit(long position, long timeMicros, Supplier<SourceCursor> cursor) {
+        sink.commit(TRANSACTION, new Position(position), timeMicros, cursor);
+        index.committed(position);
+        omittedValues.committed(position);
+        unsettled.clear();
+    }
+
+    /** See {@link ChangeSink#drain}. */
+    public void drain() {
+        sink.drain();
+    }
+
+    /** The id may be zero: PostgreSQL logs the truncation of a table without partitions under none, and may stream that. */
+    public Early early(int transactionId) {
+        return new Early(TRANSACTION + 1 + Integer.toUnsignedLong(transactionId));
+    }
+
+    /** The rows of a transaction that is still open. Capture stores them in chunks, while other commits pass. */
+    public final class Early {
+        private final long transaction;
+
+        private Early(long transaction) {
+            this.transaction = transaction;
+        }
+
+        public boolean accepts(MirroredTable table) {
+            return !index.covers(table)
+                    && !omittedValues.tracks(table)
+                    && !unsettled.contains(table.id())
+                    && !table.isPartial()
+                    && !table.source().namesObjects();
+        }
+
+        /** Only inserts, if the table has no key. */
+        public boolean row(MirroredTable table, Operation operation, byte[] row, int length) {
+            return MirrorWriter.this.row(transaction, table, operation, row, 0, length);
+        }
+
+        public void truncate(MirroredTable table) {
+            sink.truncate(transaction, table.schema());
+        }
+
+        public long savepoint() {
+            return sink.savepoint(transaction);
+        }
+
+        public boolean rollBack(long savepoint) {
+            return sink.rollBack(transaction, savepoint);
+        }
+
+        public void abort() {
+            sink.abort(transaction);
+        }
+
+        /** Makes the rows part of the next commit. */
+        public void join() {
+            sink.merge(transaction, TRANSACTION);
+        }
+    }
+
+    /** Indexes the rows of a table without a key from now on. Returns false if it has a key, or they were already. */
+    public boolean startIndexing(MirroredTable table) {
+        return index.cover(table);
+    }
+
+    public boolean indexesRows(MirroredTable table) {
+        return index.covers(table);
+    }
+
+    /** Rows that its copy has passed on may await the next commit. */
+    public void noteCopied(int tableId) {
+        unsettled.add(tableId);
+    }
+
+    public void define(MirroredTable table) {
+        sink.defineTable(TRANSACTION, table.schema());
+    }
+
+    public void describeDatabase(AttributeChange change) {
+        sink.describeDatabase(TRANSACTION, change);
+    }
+
+    public void setCopying(MirroredTable table, boolean copying) {
+        unsettled.add(table.id());
+        sink.setCopying(TRANSACTION, table.id(), copying);
+    }
+
+    /** Tells those who read an earlier feed under this table's name that its rows are void. */
+    public void restartFeed(MirroredTable table) {
+        unsettled.add(table.id());
+        sink.truncate(TRANSACTION, table.schema());
+    }
+
+    public void drop(MirroredTable table) {
+        index.clear(table);
+        sink.dropTable(TRANSACTION, table.id());
+    }
+}

@@ -1,0 +1,229 @@
+package io.tidewater.postgres.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.tidewater.base.UserError;
+import io.tidewater.capture.ResumeRequest;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.disk.RecentValues;
+import io.tidewater.postgres.read.MirrorRows;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.Values;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the large values that an update left out, as they were just before it. The source is ahead and cannot tell, and
+ * the mirror is behind. So every row that a tracked table is given also goes to {@link RecentValues}, and a row that is
+ * not there is still as the mirror has it. It runs on capture's thread.
+ */
+public final class OmittedValues implements AutoCloseable {
+    /** A snapshot's files are removed some time after they are replaced. */
+    private static final Duration SNAPSHOT_LIFE = Duration.ofMinutes(1);
+
+    private final Set<Long> trackedOids;
+    private final RecentValues recent;
+    private final Supplier<Snapshot> newestMirror;
+    private final LongAdder lookups;
+
+    /** By table id and version, those under which rows were noted. */
+    private final Map<Long, Layout> layouts = new HashMap<>();
+
+    private @Nullable Snapshot mirror;
+    private long mirrorNanos;
+
+    private record Layout(TableSchema schema, KeyEncoding keys) {}
+
+    /**
+     * @param trackedOids the tables to track, to which it adds those that the next reading of the log must
+     * @param newestMirror with the rows that copies have brought so far
+     */
+    public OmittedValues(
+            Set<Long> trackedOids, RecentValues recent, Supplier<Snapshot> newestMirror, LongAdder lookups) {
+        this.trackedOids = trackedOids;
+        this.recent = recent;
+        this.newestMirror = newestMirror;
+        this.lookups = lookups;
+    }
+
+    /** The tables that have large values and, if asked, are known to be updated. Tracking them at once saves a resume each. */
+    public static List<Long> likelyTables(SourceConnection link, boolean onlyUpdated) {
+        return link.query("""
+                SELECT DISTINCT coalesce(pg_partition_root(c.oid), c.oid)::bigint FROM pg_class c JOIN pg_class toast ON toast.oid = c.reltoastrelid
+                WHERE c.oid >= 16384 AND c.relreplident <> 'f' AND (toast.relpages > 0 OR pg_stat_get_tuples_inserted(toast.oid) > 0)
+                  AND (NOT ? OR pg_stat_get_tuples_updated(c.oid) > 0)""", row -> row.getLong(1), onlyUpdated);
+    }
+
+    public boolean tracks(MirroredTable table) {
+        return !trackedOids.isEmpty()
+                && !table.schema().hasRowId()
+                && trackedOids.contains(table.source().oid());
+    }
+
+    /** For a table that is about to be replaced. Returns whether that is news. */
+    public boolean startTracking(MirroredTable table) {
+        return trackedOids.add(table.source().oid());
+    }
+
+    /** Unless the table is tracked, what has come since the last published commit must be read again. */
+    public void requireTracked(MirroredTable table) {
+        if (startTracking(table)) {
+            throw new ResumeRequest("updates of %s leave out large values, so its rows are noted from now on"
+                    .formatted(table.source()));
+        }
+    }
+
+    /** A deletion needs no note, since no update of its key comes before the next insert. */
+    void note(TableSchema table, byte[] row, int offset, int length) {
+        recent.put(
+                entry(table, RowParts.key(table, row, offset)),
+                ByteBuffer.allocate(Integer.BYTES + length)
+                        .putInt(table.version())
+                        .put(row, offset, length)
+                        .array());
+    }
+
+    void committed(long position) {
+        recent.committed(position);
+    }
+
+    /**
+     * The whole new row, or nothing if the mirror lacks the old one.
+     *
+     * @param upcoming the former keys of updates that will soon need the same, to be looked up together; after DDL
+     *     that gives the table another key, they may lack this one
+     */
+    public Optional<byte[]> complete(MirroredTable table, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
+        requireTracked(table);
+        TableSchema schema = table.schema();
+        List<Value> key = RowParts.key(schema, update.formerKey(), 0);
+        Optional<byte[]> noted = recent.get(entry(schema, key)).or(() -> {
+            Stream<List<Value>> others = upcoming.get().stream()
+                    .flatMap(row -> RowParts.keyIfWhole(schema, row, 0).stream())
+                    .distinct()
+                    .filter(other -> recent.get(entry(schema, other)).isEmpty());
+            fetch(schema, Stream.concat(Stream.of(key), others).toList());
+            return recent.get(entry(schema, key));
+        });
+        return noted.map(bytes -> valuesOf(schema, bytes))
+                .filter(values -> update.omitted().stream().allMatch(index -> values.get(index) != null))
+                .map(values -> update.completedFrom(schema, values));
+    }
+
+    /** Columns may have come and gone since the row was noted. */
+    private List<@Nullable Value> valuesOf(TableSchema schema, byte[] noted) {
+        TableSchema then = requireNonNull(layouts.get(layoutId(schema.id(), Ints.fromByteArray(noted))))
+                .schema();
+        List<@Nullable Value> old = RowParts.values(then, noted, Integer.BYTES);
+        List<@Nullable Value> values = new ArrayList<>();
+        for (Column column : schema.columns()) {
+            Optional<Value> value = then.columns().stream().anyMatch(it -> it.id() == column.id())
+                    ? Optional.ofNullable(old.get(then.indexOf(column.id())))
+                    : column.initialDefault();
+            values.add(value.map(it -> Values.widen(it, column.type())).orElse(null));
+        }
+        return values;
+    }
+
+    private void fetch(TableSchema now, List<List<Value>> keys) {
+        lookups.increment();
+        try {
+            fetchFrom(currentMirror(), now, keys);
+            if (recent.get(entry(now, keys.getFirst())).isPresent()) {
+                return;
+            }
+        } catch (ReadException e) {
+            if (e.reason() != ReadException.Reason.EXPIRED) {
+                throw new UserError("Cannot look up a large value: " + e.getMessage(), e);
+            }
+        }
+        mirror = null; // It has expired, or is older than the piece of a copy that brought the row.
+        fetchFrom(currentMirror(), now, keys);
+    }
+
+    private void fetchFrom(Snapshot snapshot, TableSchema now, List<List<Value>> keys) {
+        TableSchema schema = snapshot.tables().stream()
+                .filter(table -> table.id() == now.id())
+                .findFirst()
+                .orElse(null);
+        if (schema == null) {
+            return;
+        }
+        // A key's type may have been widened since, and then its values have another form.
+        boolean sameForm = Streams.zip(
+                        schema.keyColumns().stream(),
+                        now.keyColumns().stream(),
+                        (a, b) -> a.type().isLong() == b.type().isLong())
+                .allMatch(it -> it);
+        List<Filter> parts = IntStream.range(0, sameForm ? schema.keyColumnIds().size() : 0)
+                .<Filter>mapToObj(i -> new Filter.In(
+                        schema.keyColumnIds().get(i),
+                        keys.stream().map(key -> key.get(i)).distinct().toList()))
+                .toList();
+        ScanRequest request = ScanRequest.of(
+                schema.id(), schema.columns().stream().map(Column::id).toList(), new Filter.And(parts));
+        // One cursor, which reads ahead, since several could each hold a huge value.
+        Scan.Cursor cursor = snapshot.scan(List.of(request), Cancellation.NONE)
+                .getFirst()
+                .open()
+                .cursor();
+        MirrorRows.forEach(cursor, row -> noteUnlessNewer(schema, row));
+    }
+
+    private void noteUnlessNewer(TableSchema schema, RowWriter row) {
+        if (recent.get(entry(schema, RowParts.key(schema, row.buffer(), 0))).isEmpty()) {
+            note(schema, row.buffer(), 0, row.length());
+        }
+    }
+
+    private Snapshot currentMirror() {
+        if (mirror == null
+                || mirror.position().value() < recent.completeAfter()
+                || System.nanoTime() - mirrorNanos > SNAPSHOT_LIFE.toNanos()) {
+            mirror = newestMirror.get();
+            mirrorNanos = System.nanoTime();
+        }
+        return mirror;
+    }
+
+    /** The same under every version of the table. */
+    private byte[] entry(TableSchema table, List<Value> key) {
+        Layout layout = layouts.computeIfAbsent(
+                layoutId(table.id(), table.version()), _ -> new Layout(table, KeyEncoding.of(table)));
+        return Bytes.concat(Ints.toByteArray(table.id()), layout.keys().key(key).bytes());
+    }
+
+    private static long layoutId(int tableId, int version) {
+        return (long) tableId << Integer.SIZE | version;
+    }
+
+    @Override
+    public void close() {
+        recent.close();
+    }
+}

@@ -1,0 +1,210 @@
+package io.tidewater.postgres.rows;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import io.tidewater.capture.ResumeRequest;
+import io.tidewater.postgres.disk.JournaledMap;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.scan.Batch;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Finds the id of a row by its content, for tables without a key. It is a cache on local disk, which outlasts a
+ * resume; what it lacks is read from the mirror. Most such tables only ever grow, so it covers one only once a row has been deleted from it.
+ */
+public final class RowIndex {
+    /** Why a table that has rows in the mirror is copied again. */
+    public static final String WHY_NEEDED = "rows are deleted from it, and without a key they must be indexed";
+
+    /** A key is the table's id, a 128-bit hash of the row, and the row's id. */
+    private static final int CONTENT_BYTES = 20;
+
+    private static final int REMEMBERED_CONTENTS = 100_000;
+
+    private static final byte[] NO_VALUE = {};
+
+    /** Before a table's oid, the key which says that all its rows are here. */
+    private static final byte COMPLETE = (byte) 0xFE;
+
+    private final JournaledMap map;
+    private final Set<Long> coveredOids;
+
+    /**
+     * By content, the least id that may still be here, since ids only rise. A search from zero would step over every
+     * equal row that was removed before.
+     */
+    private final Cache<ByteBuffer, Long> leastIds = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(REMEMBERED_CONTENTS)
+            .build();
+
+    private volatile Optional<String> loading = Optional.empty();
+
+    /** @param coveredOids the tables to cover, to which it adds those that the next index must */
+    public RowIndex(JournaledMap map, Set<Long> coveredOids) {
+        this.map = map;
+        this.coveredOids = coveredOids;
+    }
+
+    /**
+     * Makes it match the last published commit. Returns the tables that had to be read for that.
+     *
+     * @param tables those that can be read there
+     */
+    public List<MirroredTable> recover(List<MirroredTable> tables, Supplier<Snapshot> mirror) {
+        map.recover();
+        Set<Long> complete = new HashSet<>();
+        byte[] end = {COMPLETE + 1};
+        for (Optional<byte[]> key = map.isInUse() ? map.firstKey(completeKey(0), end) : Optional.empty();
+                key.isPresent(); ) {
+            long oid = ByteBuffer.wrap(key.get()).getLong(1);
+            complete.add(oid);
+            key = map.firstKey(completeKey(oid + 1), end);
+        }
+        coveredOids.addAll(complete);
+        List<MirroredTable> lacking = tables.stream()
+                .filter(table ->
+                        covers(table) && !complete.contains(table.source().oid()))
+                .toList();
+        try {
+            lacking.forEach(table -> load(table, mirror));
+        } finally {
+            loading = Optional.empty();
+        }
+        Sets.difference(coveredOids, complete).forEach(oid -> map.restore(completeKey(oid), NO_VALUE));
+        return lacking;
+    }
+
+    /** A sentence on the table that is being read from the mirror, if one is. Any thread may ask. */
+    public Optional<String> loading() {
+        return loading;
+    }
+
+    private void noteLoaded(MirroredTable table, long rows) {
+        loading = Optional.of(String.format(
+                Locale.ROOT,
+                "All tables wait while capture indexes the rows of %s, which has no primary key: %,d so far.",
+                table.source(),
+                rows));
+    }
+
+    public boolean covers(MirroredTable table) {
+        return table.schema().hasRowId() && coveredOids.contains(table.source().oid());
+    }
+
+    /** For a table of which the mirror has no rows, or that is about to be replaced. Returns whether that is news. */
+    boolean cover(MirroredTable table) {
+        boolean news =
+                table.schema().hasRowId() && coveredOids.add(table.source().oid());
+        if (news) {
+            map.change(completeKey(table.source().oid()), null, NO_VALUE);
+        }
+        return news;
+    }
+
+    private void load(MirroredTable table, Supplier<Snapshot> mirror) {
+        long rows = 0;
+        noteLoaded(table, rows);
+        deleteRows(table);
+        List<Column> columns = table.schema().columns();
+        ScanRequest all =
+                ScanRequest.of(table.id(), columns.stream().map(Column::id).toList(), Filter.TRUE);
+        Scan.Cursor cursor = mirror.get()
+                .scan(List.of(all), Cancellation.NONE)
+                .getFirst()
+                .open()
+                .cursor();
+        var writer = new RowWriter();
+        for (Batch batch = cursor.next(); batch != null; batch = cursor.next()) {
+            List<ColumnVector> vectors = batch.columns();
+            for (int row = 0; row < batch.size(); row++) {
+                writer.begin(columns.size());
+                for (ColumnVector vector :
+                        vectors.subList(0, table.source().columns().size())) {
+                    writer.add(vector.value(row));
+                }
+                long id = ((LongVector) vectors.getLast()).get(row);
+                map.restore(key(table, writer.addLong(0).buffer(), 0, writer.length(), id), NO_VALUE);
+            }
+            rows += batch.size();
+            noteLoaded(table, rows);
+        }
+    }
+
+    void add(MirroredTable table, byte[] row, int offset, int length, long id) {
+        if (covers(table)) {
+            map.change(key(table, row, offset, length, id), null, NO_VALUE);
+        }
+    }
+
+    /** Takes out one row with this content, and returns its id. */
+    OptionalLong remove(MirroredTable table, byte[] row, int offset, int length) {
+        if (coveredOids.add(table.source().oid())) {
+            throw new ResumeRequest("rows are deleted from %s, which has no key, so its rows are being indexed"
+                    .formatted(table.source()));
+        }
+        byte[] first = key(table, row, offset, length, 0);
+        byte[] end = first.clone();
+        end[CONTENT_BYTES] = Byte.MAX_VALUE;
+        ByteBuffer content = ByteBuffer.wrap(Arrays.copyOf(first, CONTENT_BYTES));
+        ByteBuffer.wrap(first).putLong(CONTENT_BYTES, requireNonNullElse(leastIds.getIfPresent(content), 0L));
+        Optional<byte[]> found = map.firstKey(first, end);
+        if (found.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        map.change(found.get(), NO_VALUE, null);
+        long id = ByteBuffer.wrap(found.get()).getLong(CONTENT_BYTES);
+        leastIds.put(content, id + 1);
+        return OptionalLong.of(id);
+    }
+
+    void clear(MirroredTable table) {
+        if (covers(table)) {
+            // Undoing this cannot bring the rows back, so it leaves the table to be read again.
+            map.change(completeKey(table.source().oid()), null, NO_VALUE);
+            deleteRows(table);
+        }
+    }
+
+    void committed(long position) {
+        map.committed(position);
+    }
+
+    private void deleteRows(MirroredTable table) {
+        map.deleteRange(Ints.toByteArray(table.id()), Ints.toByteArray(table.id() + 1));
+    }
+
+    private static byte[] completeKey(long oid) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(COMPLETE).putLong(oid).array();
+    }
+
+    private static byte[] key(MirroredTable table, byte[] row, int offset, int length, long id) {
+        return ByteBuffer.allocate(CONTENT_BYTES + Long.BYTES)
+                .putInt(table.id())
+                .put(Hashing.sha256().hashBytes(row, offset, length).asBytes(), 0, CONTENT_BYTES - Integer.BYTES)
+                .putLong(id)
+                .array();
+    }
+}

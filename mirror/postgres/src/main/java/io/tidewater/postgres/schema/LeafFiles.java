@@ -1,0 +1,51 @@
+package io.tidewater.postgres.schema;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * By table or partition, the file in which PostgreSQL had the rows that the mirror has. DDL cannot give a column other
+ * values without writing both another file and the column's definition, and no later statement brings either back.
+ * {@code TRUNCATE} and {@code VACUUM FULL} write only the file.
+ */
+public final class LeafFiles {
+    private final Map<Long, Long> files;
+
+    LeafFiles(Map<Long, Long> stored) {
+        files = new HashMap<>(stored);
+    }
+
+    Map<Long, Long> stored(Set<Long> leaves) {
+        files.keySet().retainAll(leaves);
+        return Map.copyOf(files);
+    }
+
+    public boolean knowsAll(Collection<Long> leaves) {
+        return files.keySet().containsAll(leaves);
+    }
+
+    /** Whether any of these leaves has another file now, and no notice has told why. */
+    public boolean wereReplaced(Collection<Long> leaves, Map<Long, Long> now) {
+        return !replaced(leaves, now).isEmpty();
+    }
+
+    /** By leaf, the files that those had. */
+    public Map<Long, Long> replaced(Collection<Long> leaves, Map<Long, Long> now) {
+        return leaves.stream()
+                .filter(leaf -> files.containsKey(leaf)
+                        && now.containsKey(leaf)
+                        && !files.get(leaf).equals(now.get(leaf)))
+                .collect(Collectors.toMap(leaf -> leaf, files::get));
+    }
+
+    public void explain(Notice.Rewriting notice) {
+        files.remove(notice.oid(), notice.file());
+    }
+
+    void note(Map<Long, Long> now) {
+        files.putAll(now);
+    }
+}

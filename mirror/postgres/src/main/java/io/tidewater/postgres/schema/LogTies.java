@@ -1,0 +1,32 @@
+package io.tidewater.postgres.schema;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What brings a table's changes to the log, as {@code ties} in {@code describe.sql} gives it. If one of them was undone
+ * and made again, changes in between may be missing.
+ *
+ * @param published by table or partition, its entry in the publication; zero for a table without one
+ * @param attached by partition, the transaction that attached it
+ */
+public record LogTies(Map<Long, Long> published, Map<Long, Long> attached) {
+    static final LogTies UNKNOWN = new LogTies(Map.of(), Map.of());
+
+    /** Whether all that both have are the same. A first entry loses nothing: what it newly publishes awaits its copy. */
+    public boolean continues(LogTies earlier) {
+        return Maps.difference(published, Maps.filterValues(earlier.published, entry -> entry != 0))
+                        .entriesDiffering()
+                        .isEmpty()
+                && Maps.difference(attached, earlier.attached)
+                        .entriesDiffering()
+                        .isEmpty();
+    }
+
+    LogTies without(Set<Long> gone) {
+        return new LogTies(
+                Map.copyOf(Maps.filterKeys(published, oid -> !gone.contains(oid))),
+                Map.copyOf(Maps.filterKeys(attached, oid -> !gone.contains(oid))));
+    }
+}

@@ -1,0 +1,584 @@
+package io.tidewater.postgres.schema;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
+import io.tidewater.base.Json;
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.UnfitValueException;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.GeneratedColumn;
+import io.tidewater.table.schema.SourceNames;
+import io.tidewater.table.schema.SourceView;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The mirrored tables at the current place in the log. It turns notices into changes of the mirror's schema.
+ *
+ * <p>A table that does not start empty is pending until it has been copied. Whatever
+ * makes the stored rows wrong replaces the table with a pending one, unless it can be mended by a {@link Refill}.
+ */
+public final class MirrorCatalog {
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorCatalog.class);
+
+    /**
+     * What is kept in the store.
+     *
+     * @param unproven absent up to version 0.3.0, which could lose changes, so that it means every table
+     * @param indexesVersion see {@link MirrorCatalog#noteIndexes}
+     */
+    public record Stored(
+            int nextId,
+            List<MirroredTable> tables,
+            Attributes database,
+            Optional<Set<Integer>> pending,
+            List<Absentees.Absentee> absentees,
+            Set<String> formerNames,
+            Optional<Set<Integer>> unproven,
+            Map<Long, Long> files,
+            long indexesVersion,
+            Sightings sightings,
+            Authorship.Stored authorship) {
+        public static final Stored EMPTY = new Stored(
+                1,
+                List.of(),
+                Attributes.NONE,
+                Optional.of(Set.of()),
+                List.of(),
+                Set.of(),
+                Optional.of(Set.of()),
+                Map.of(),
+                0,
+                Sightings.NONE,
+                Authorship.Stored.NONE);
+
+        public Stored {
+            absentees = Objects.requireNonNullElse(absentees, List.of());
+            formerNames = Objects.requireNonNullElse(formerNames, Set.of());
+            files = Objects.requireNonNullElse(files, Map.of());
+            sightings = Objects.requireNonNullElse(sightings, Sightings.NONE);
+            authorship = Objects.requireNonNullElse(authorship, Authorship.Stored.NONE);
+        }
+
+        /** Up to version 0.2.0 tables were copied in the order of their ids, and only the last finished one was noted. */
+        public Stored orCopiedThrough(int id) {
+            return new Stored(
+                    nextId,
+                    tables,
+                    database,
+                    pending.or(() -> Optional.of(tables.stream()
+                            .filter(table -> !table.startedEmpty() && table.id() > id)
+                            .map(MirroredTable::id)
+                            .collect(Collectors.toSet()))),
+                    absentees,
+                    formerNames,
+                    unproven,
+                    files,
+                    indexesVersion,
+                    sightings,
+                    authorship);
+        }
+
+        public boolean isPending(MirroredTable table) {
+            return pending.orElseThrow().contains(table.id());
+        }
+    }
+
+    private final MirrorWriter mirrorWriter;
+    private final Absentees absentees;
+    private final Map<Long, MirroredTable> byOid = new HashMap<>();
+
+    /** By leaf, the oids of the tables that list it. While a partition moves, its old and its new table both do. */
+    private final Multimap<Long, Long> byLeaf = LinkedHashMultimap.create();
+
+    private final FormerNames formerNames;
+    private final LeafFiles files;
+    private final Authorship authorship;
+    private final Set<Integer> pending = new HashSet<>();
+    private final Set<Integer> unproven = new HashSet<>();
+    private final NavigableMap<Integer, MirroredTable> unfinished = new TreeMap<>();
+
+    /** The ids under which open transactions have passed on rows of the tables that they create. */
+    private final Map<SourceTable, Integer> reservedIds = new HashMap<>();
+
+    private Attributes database;
+    private boolean describedDatabase;
+
+    /** During a new copy of everything. This catalog may come from a backup, and lack tables whose feeds have been read. */
+    private boolean copiesAll;
+
+    private int nextId;
+    private long indexesVersion;
+    private Sightings sightings;
+    private long revision;
+    private long doubts;
+
+    public MirrorCatalog(Stored stored, MirrorWriter mirrorWriter) {
+        this.mirrorWriter = mirrorWriter;
+        this.absentees = new Absentees(stored.absentees());
+        this.database = stored.database();
+        this.nextId = stored.nextId();
+        this.indexesVersion = stored.indexesVersion();
+        this.sightings = stored.sightings();
+        this.formerNames = new FormerNames(stored.formerNames());
+        this.files = new LeafFiles(stored.files());
+        this.authorship = new Authorship(stored.authorship(), () -> revision++);
+        stored.tables().forEach(table -> put(table, stored.isPending(table)));
+        stored.unproven()
+                .ifPresentOrElse(unproven::addAll, () -> stored.tables().forEach(table -> unproven.add(table.id())));
+    }
+
+    public Stored stored() {
+        return new Stored(
+                nextId,
+                List.copyOf(byOid.values()),
+                database,
+                Optional.of(Set.copyOf(pending)),
+                absentees.stored(),
+                formerNames.stored(),
+                Optional.of(Set.copyOf(unproven)),
+                files.stored(byLeaf.keySet()),
+                indexesVersion,
+                sightings,
+                authorship.stored(oid -> byOid.containsKey(oid)
+                        || database.get(SourceView.attributeName(oid)).isPresent()));
+    }
+
+    public Attributes database() {
+        return database;
+    }
+
+    public List<MirroredTable> tables() {
+        return List.copyOf(byOid.values());
+    }
+
+    public Authorship authorship() {
+        return authorship;
+    }
+
+    public LeafFiles files() {
+        return files;
+    }
+
+    public Sightings sightings() {
+        return sightings;
+    }
+
+    public void note(Sightings now) {
+        if (!now.equals(sightings)) {
+            sightings = now;
+            revision++;
+        }
+    }
+
+    public void noteFiles(Map<Long, Long> now) {
+        if (!files.knowsAll(now.keySet()) || files.wereReplaced(now.keySet(), now)) {
+            revision++;
+        }
+        files.note(now);
+    }
+
+    /** Takes a number that changes whenever an index may have been replaced, and returns whether it has changed. */
+    public boolean noteIndexes(long version) {
+        if (version == indexesVersion) {
+            return false;
+        }
+        indexesVersion = version;
+        revision++;
+        return true;
+    }
+
+    /** Rises whenever {@link #stored} changes. */
+    public long revision() {
+        return revision;
+    }
+
+    /** The table whose rows a relation holds, if exactly one lists it. */
+    public @Nullable MirroredTable ownerOf(long leaf) {
+        Collection<Long> oids = byLeaf.get(leaf);
+        return oids.size() == 1 ? byOid.get(oids.iterator().next()) : null;
+    }
+
+    /** The tables that list a relation among their leaves. If several still do when it is written to, a description is stale. */
+    public List<MirroredTable> claimantsOf(long leaf) {
+        return byLeaf.get(leaf).stream().map(byOid::get).toList();
+    }
+
+    /** The table that has this oid, or a partition with it. */
+    public Optional<MirroredTable> find(long oid) {
+        return Optional.ofNullable(byOid.get(oid))
+                .or(() -> claimantsOf(oid).stream().findFirst());
+    }
+
+    public boolean hasPartitionedTables() {
+        return byOid.keySet().stream().anyMatch(oid -> !byLeaf.containsEntry(oid, oid));
+    }
+
+    /** What {@link #describe} is likely to make of a table once the notice commits, unless it will need a copy. */
+    public Optional<MirroredTable> foresee(@Nullable MirroredTable known, Notice.Described notice) {
+        return notice.table().flatMap(now -> {
+            if (known != null
+                    && (!now.hasNameOf(known.source())
+                            || !known.labels().affected(known.source(), now).isEmpty())) {
+                return Optional.empty();
+            }
+            Optional<MirroredTable> altered = Optional.ofNullable(known).flatMap(it -> it.altered(now, notice));
+            if (altered.isPresent() || !notice.emptyLeaves().containsAll(now.leaves())) {
+                return altered;
+            }
+            // Its feed must begin with a truncation, which would come after the rows that went ahead.
+            if (known != null || isUsedName(now) || formerNames.mayInclude(now)) {
+                return Optional.empty();
+            }
+            int id = reservedIds.computeIfAbsent(now, _ -> nextId++);
+            return Optional.of(MirroredTable.create(id, now, true, Set.of()).succeeding(firstIdOf(now, null)));
+        });
+    }
+
+    /**
+     * Whether a mirrored table has or has had this one's name, so that somebody may be reading a feed by it. A name that a
+     * restore has forgotten does not count: every table's feed begins with a truncation that its reader has yet to reach.
+     */
+    public boolean isUsedName(SourceTable table) {
+        return copiesAll
+                || formerNames.remembers(table)
+                || byOid.values().stream().anyMatch(it -> it.source().hasNameOf(table));
+    }
+
+    public void forgetReservations() {
+        reservedIds.clear();
+    }
+
+    /** The tables that await their copy, that of a partition or a refill, by id. */
+    public NavigableMap<Integer, MirroredTable> unfinished() {
+        return Collections.unmodifiableNavigableMap(unfinished);
+    }
+
+    public boolean isPending(MirroredTable table) {
+        return pending.contains(table.id());
+    }
+
+    /** The tables that may have lost changes, as under an earlier version, and have not been compared with the source since. */
+    public List<MirroredTable> unproven() {
+        return unproven.isEmpty()
+                ? List.of()
+                : byOid.values().stream()
+                        .filter(table -> unproven.contains(table.id()))
+                        .toList();
+    }
+
+    /** A leaf has a new file for no known reason. If it is a partition, it may have been unlogged for a while. */
+    public void doubtPartitions(MirroredTable table) {
+        if (!table.source().partitions().isEmpty() && !isPending(table)) {
+            unproven.add(table.id());
+            doubts++;
+            revision++;
+        }
+    }
+
+    /** Rises with each new doubt, which a comparison that is under way cannot settle. */
+    public long doubts() {
+        return doubts;
+    }
+
+    public void markProven(MirroredTable table) {
+        unproven.remove(table.id());
+        revision++;
+    }
+
+    public void markCopied(MirroredTable table) {
+        if (isPending(table)) {
+            pending.remove(table.id());
+            unfinished.remove(table.id());
+            revision++;
+            mirrorWriter.setCopying(table, false);
+        } else {
+            mirrorWriter.noteCopied(table.id());
+            redefine(table, table.lacking().isEmpty() ? table.refilled() : table.withFirstGroupCopied());
+        }
+    }
+
+    /** The values of these columns changed without row events. */
+    public void refill(MirroredTable table, Set<Integer> columnNumbers, String reason) {
+        if (isPending(table) || !table.canRefill(columnNumbers)) {
+            copyAgain(table, reason);
+        } else {
+            LOG.info("Reading {} again for its columns {}: {}", table.source(), columnNumbers, reason);
+            redefine(table, table.awaitingRefill(columnNumbers));
+        }
+    }
+
+    /** Objects that values of these types may name have other names, or are gone. */
+    public void refillNames(Set<Long> types) {
+        for (MirroredTable table : withSpellings()) {
+            Set<Integer> columns = table.source().columns().stream()
+                    .filter(column -> !Collections.disjoint(column.spelledBy(), types))
+                    .map(SourceColumn::number)
+                    .collect(Collectors.toSet());
+            if (!columns.isEmpty()) {
+                refill(table, columns, "an object that its values may name was renamed or dropped");
+            }
+        }
+    }
+
+    /** These generated columns cannot be used until the source's values have been compared with their expressions. */
+    public void check(MirroredTable table, Set<Integer> columnNumbers) {
+        if (isPending(table) || !table.lacking().isEmpty()) {
+            copyAgain(table, "the values of a generated column must be checked");
+        } else {
+            LOG.info("Checking the generated columns {} of {}", columnNumbers, table.source());
+            redefine(
+                    table,
+                    table.withDoubts(table.doubts()
+                            .withUnchecked(columnNumbers, table.schema().version() + 1)));
+        }
+    }
+
+    /** A row of an unfinished table has another value than the column's expression gives. */
+    public void differs(int tableId, GeneratedColumn column) {
+        MirroredTable table = unfinished.get(tableId);
+        if (table == null || table.doubts().differing().contains(column.id())) {
+            return;
+        }
+        if (StoredGenerations.of(table.source()).contains(column)) {
+            LOG.warn(
+                    "Queries cannot use the generated column {} of {}: its stored values are not those of its expression",
+                    column.name(),
+                    table.source());
+            redefine(table, table.withDoubts(table.doubts().withDiffering(column.id())));
+        } else {
+            check(table, Set.of(column.id()));
+        }
+    }
+
+    public void describe(Notice.Described notice) {
+        MirroredTable known = byOid.get(notice.oid());
+        SourceTable now = notice.table().orElse(null);
+        if (now == null) {
+            if (known != null) {
+                absentees.add(known, false);
+                drop(known);
+            }
+        } else if (known == null) {
+            create(now, notice.emptyLeaves().containsAll(now.leaves()), Set.of(), null);
+        } else if (!now.equals(known.source())) {
+            alter(known, now, notice);
+        }
+    }
+
+    private void alter(MirroredTable known, SourceTable now, Notice.Described notice) {
+        // Rows that are being copied, or are indexed by their content, depend on the columns staying as they are.
+        boolean rigid = isPending(known) || mirrorWriter.indexesRows(known);
+        Optional<MirroredTable> altered =
+                known.altered(now, notice).filter(it -> !rigid || (it.hasShapeOf(known) && !it.isPartial()));
+        if (altered.isEmpty()) {
+            LOG.info("Copying {} again: DDL changed its rows", now);
+            drop(known);
+            create(now, notice.emptyLeaves().containsAll(now.leaves()), known.textColumnsIn(now), known);
+            return;
+        }
+        redefine(known, altered.get());
+    }
+
+    private void redefine(MirroredTable known, MirroredTable now) {
+        boolean wasPending = isPending(known);
+        remove(known);
+        put(now, wasPending);
+        if (!now.source().hasNameOf(known.source())) {
+            formerNames.add(known.source());
+        }
+        if (now.schema().version() != known.schema().version()) {
+            mirrorWriter.define(now);
+        }
+    }
+
+    public void learn(Notice.Learned notice) {
+        describeDatabase(database.withTopic(notice.topic(), notice.attributes()));
+    }
+
+    /** Returns whether the view must be described again. */
+    public boolean learn(Notice.View logged) {
+        Optional<SourceView> known = SourceView.find(database, logged.oid());
+        Notice.View notice = authorship.amend(logged, known);
+        if (known.isPresent() || !notice.keepsDefinition() || notice.onlyRestricts()) {
+            Optional<SourceView> now = notice.heading()
+                    .map(heading -> new SourceView(
+                            known.map(SourceView::id)
+                                    .or(() -> absentees.firstIdOf(notice.oid(), heading.namespace(), heading.name()))
+                                    .orElseGet(() -> nextId++),
+                            notice.oid(),
+                            known.filter(_ -> notice.onlyRestricts())
+                                    .map(view -> view.heading().restrictedAs(heading))
+                                    .orElse(heading),
+                            notice.keepsDefinition() ? known.flatMap(SourceView::definition) : notice.definition()));
+            now.ifPresent(view -> absentees.forget(view.oid()));
+            describeDatabase(database.with(SourceView.attributeName(notice.oid()), now.map(Json::text)));
+        }
+        return notice.isDoubted();
+    }
+
+    /** It cannot be read until it has been described again. */
+    public void doubt(SourceView view) {
+        learn(new Notice.View(view.oid(), Optional.of(view.heading()), Optional.empty(), false, false));
+    }
+
+    /** The first change says everything, in case the mirror has attributes that this catalog never knew. */
+    private void describeDatabase(Attributes learned) {
+        if (!learned.equals(database)) {
+            Attributes now = database.equals(Attributes.NONE) ? Description.begin(learned) : learned;
+            mirrorWriter.describeDatabase(
+                    describedDatabase ? AttributeChange.between(database, now) : AttributeChange.replacingAll(now));
+            describedDatabase = true;
+            database = now;
+            revision++;
+        }
+    }
+
+    public void learn(Notice.Hiding notice) {
+        String topic = SourceNames.NEW.of(notice.writer());
+        learn(new Notice.Learned(topic, SourceNames.with(database.topic(topic), notice.namespace(), notice.name())));
+    }
+
+    /** Returns false if no mirrored table has this oid. */
+    public boolean dropTable(long oid) {
+        if (absentees.forget(oid)) {
+            revision++;
+        }
+        MirroredTable table = byOid.get(oid);
+        if (table != null) {
+            drop(table);
+        }
+        return table != null;
+    }
+
+    public List<MirroredTable> withSpellings() {
+        return byOid.values().stream()
+                .filter(table -> !table.source().spellings().isEmpty())
+                .toList();
+    }
+
+    public List<MirroredTable> withPartitionsAmong(Set<Long> oids) {
+        return byOid.values().stream()
+                .filter(table -> !table.source().without(oids).equals(table.source()))
+                .toList();
+    }
+
+    /** Their rows are the caller's concern. Returns what is left. */
+    public MirroredTable removePartitions(MirroredTable table, Set<Long> oids) {
+        MirroredTable rest = table.without(oids);
+        redefine(table, rest);
+        return rest;
+    }
+
+    /** The rows of a table or partition changed without row events. */
+    public void rowsChanged(long oid, String reason) {
+        Stream.concat(Stream.ofNullable(byOid.get(oid)), claimantsOf(oid).stream())
+                .distinct()
+                .toList()
+                .forEach(table -> copyAgain(table, reason));
+    }
+
+    public void copyAgain(MirroredTable table, String reason) {
+        replace(table, reason, table.textColumns());
+    }
+
+    public void holdAsText(MirroredTable table, UnfitValueException unfit) {
+        Set<Integer> textColumns = new TreeSet<>(table.textColumns());
+        textColumns.add(unfit.columnNumber());
+        replace(table, String.valueOf(unfit.getMessage()), textColumns);
+    }
+
+    /**
+     * Forgets every view and every table, so that each is copied when it is described again.
+     *
+     * @param sameHistory whether the database is known to have gone on from the last published commit
+     */
+    public void dropAll(boolean sameHistory) {
+        copiesAll = true;
+        authorship.clear();
+        byOid.values().forEach(table -> absentees.add(table, sameHistory));
+        SourceView.all(database).forEach(view -> absentees.add(view, sameHistory));
+        List.copyOf(byOid.values()).forEach(this::drop);
+        describeDatabase(database.withTopic(SourceView.TOPIC, Attributes.NONE));
+    }
+
+    /** The new copy that {@link #dropAll} began is about to be published. */
+    public void endCopyOfAll() {
+        copiesAll = false;
+    }
+
+    private void replace(MirroredTable table, String reason, Set<Integer> textColumns) {
+        LOG.info("Copying {} again: {}", table.source(), reason);
+        drop(table);
+        create(table.source(), false, textColumns, table);
+    }
+
+    private void create(SourceTable source, boolean empty, Set<Integer> textColumns, @Nullable MirroredTable earlier) {
+        boolean hadFeed = earlier != null || copiesAll || formerNames.mayInclude(source);
+        Integer reserved = empty && !hadFeed ? reservedIds.remove(source) : null;
+        MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
+                .succeeding(firstIdOf(source, earlier));
+        absentees.forget(source.oid());
+        put(table, !empty);
+        mirrorWriter.define(table);
+        if (!empty) {
+            mirrorWriter.setCopying(table, true);
+        }
+        if (hadFeed) {
+            mirrorWriter.restartFeed(table);
+        }
+    }
+
+    private Optional<Integer> firstIdOf(SourceTable source, @Nullable MirroredTable earlier) {
+        return earlier == null
+                ? absentees.firstIdOf(source.oid(), source.namespace(), source.name())
+                : Optional.of(Grants.firstId(earlier.schema()));
+    }
+
+    private void drop(MirroredTable table) {
+        remove(table);
+        formerNames.add(table.source());
+        unproven.remove(table.id());
+        mirrorWriter.drop(table);
+    }
+
+    private void put(MirroredTable table, boolean awaitsCopy) {
+        revision++;
+        byOid.put(table.source().oid(), table);
+        table.source().leaves().forEach(leaf -> byLeaf.put(leaf, table.source().oid()));
+        if (awaitsCopy) {
+            pending.add(table.id());
+        }
+        if (awaitsCopy || table.isPartial()) {
+            unfinished.put(table.id(), table);
+        }
+    }
+
+    private void remove(MirroredTable table) {
+        revision++;
+        byOid.remove(table.source().oid());
+        table.source()
+                .leaves()
+                .forEach(leaf -> byLeaf.remove(leaf, table.source().oid()));
+        pending.remove(table.id());
+        unfinished.remove(table.id());
+    }
+}

@@ -1,0 +1,156 @@
+package io.tidewater.postgres.schema;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceRoutine;
+import io.tidewater.table.schema.SourceView;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** A message that an event trigger or capture wrote to the log, where it stands in commit order. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Notice.Described.class, name = "described"),
+    @JsonSubTypes.Type(value = Notice.Rewritten.class, name = "rewritten"),
+    @JsonSubTypes.Type(value = Notice.Recomputed.class, name = "recomputed"),
+    @JsonSubTypes.Type(value = Notice.Rewriting.class, name = "rewriting"),
+    @JsonSubTypes.Type(value = Notice.Doubted.class, name = "doubted"),
+    @JsonSubTypes.Type(value = Notice.Renamed.class, name = "renamed"),
+    @JsonSubTypes.Type(value = Notice.Dropped.class, name = "dropped"),
+    @JsonSubTypes.Type(value = Notice.Learned.class, name = "learned"),
+    @JsonSubTypes.Type(value = Notice.View.class, name = "view"),
+    @JsonSubTypes.Type(value = Notice.Hiding.class, name = "hiding"),
+    @JsonSubTypes.Type(value = Notice.Routines.class, name = "routines"),
+    @JsonSubTypes.Type(value = Notice.Listed.class, name = "listed"),
+    @JsonSubTypes.Type(value = Notice.Tick.class, name = "tick")
+})
+public sealed interface Notice {
+    /**
+     * @param table empty if the relation is not a mirrored table
+     * @param defaults by column name, what rows that are older than the column show
+     * @param emptyLeaves those known to hold no rows here
+     * @param locked for a partitioned table, the relations that no other transaction can attach or detach meanwhile
+     * @param files see {@link LeafFiles}; none up to version 0.3.0
+     * @param rebuilt the leaves that this transaction has locked, and whose files do not plainly come from a {@code TRUNCATE}
+     * @param origin absent up to version 0.3.0
+     * @param zones by column name, the time zone by which the DDL has cast it, where that is known
+     */
+    @JsonIgnoreProperties("rewritten_earlier")
+    record Described(
+            long oid,
+            Optional<SourceTable> table,
+            Map<String, String> defaults,
+            Set<Long> emptyLeaves,
+            Set<Long> locked,
+            Map<Long, Long> files,
+            Set<Long> rebuilt,
+            Optional<Origin> origin,
+            Map<String, String> zones)
+            implements Notice {
+        public Described {
+            zones = Objects.requireNonNullElse(zones, Map.of());
+            locked = Objects.requireNonNullElse(locked, Set.of());
+            files = Objects.requireNonNullElse(files, Map.of());
+            rebuilt = Objects.requireNonNullElse(rebuilt, Set.of());
+        }
+
+        /** One that capture has worked out. */
+        public Described(
+                long oid,
+                Optional<SourceTable> table,
+                Map<String, String> defaults,
+                Set<Long> emptyLeaves,
+                Set<Long> locked,
+                Map<Long, Long> files) {
+            this(oid, table, defaults, emptyLeaves, locked, files, Set.of(), Optional.empty(), Map.of());
+        }
+
+        public Described of(SourceTable other) {
+            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, rebuilt, origin, zones);
+        }
+    }
+
+    /** The values in a table or partition may have changed without row events. */
+    record Rewritten(long oid) implements Notice {}
+
+    /** The same for the named columns only. The table's description follows. */
+    record Recomputed(long oid, Set<String> columns) implements Notice {}
+
+    /** DDL that the log tells of is about to replace this file of a table or partition. */
+    record Rewriting(long oid, long file) implements Notice {}
+
+    /** A transaction that may not see the newest catalog has changed the table, so it should be described afresh. */
+    record Doubted(long oid) implements Notice {}
+
+    /**
+     * Objects that tables depend on have changed without a lock on those: they were renamed or dropped, say.
+     *
+     * @param types those whose values may name one of them, such as {@code regclass}
+     * @param spellings the {@link SourceTable#spellings} that are new with that
+     */
+    record Renamed(Set<Long> types, Map<Long, String> spellings, List<SharedChange> changes) implements Notice {
+        public Renamed {
+            changes = Objects.requireNonNullElse(changes, List.of());
+        }
+    }
+
+    /**
+     * A table or partition is gone.
+     *
+     * @param writer its transaction; zero up to version 0.3.0
+     */
+    record Dropped(long oid, long writer) implements Notice {}
+
+    /** One topic of the database's attributes is now this. */
+    record Learned(String topic, Attributes attributes) implements Notice {}
+
+    /**
+     * @param heading empty if the relation is not a mirrored view
+     * @param keepsDefinition whether the one that the mirror has still holds
+     * @param onlyRestricts whether the heading may be older than the mirror's, so that only the access that it takes away counts
+     */
+    record View(
+            long oid,
+            Optional<SourceView.Heading> heading,
+            Optional<SourceView.Definition> definition,
+            boolean keepsDefinition,
+            boolean onlyRestricts,
+            Optional<Origin> origin)
+            implements Notice {
+        /** One that capture has worked out. */
+        public View(
+                long oid,
+                Optional<SourceView.Heading> heading,
+                Optional<SourceView.Definition> definition,
+                boolean keepsDefinition,
+                boolean onlyRestricts) {
+            this(oid, heading, definition, keepsDefinition, onlyRestricts, Optional.empty());
+        }
+
+        /** Whether it leaves the view without a definition until capture prints one. */
+        public boolean isDoubted() {
+            return heading.isPresent() && definition.isEmpty() && !keepsDefinition;
+        }
+    }
+
+    /**
+     * A relation that is not mirrored has just come to share its name with a table.
+     *
+     * @param writer its transaction, or 0 in the notices of earlier versions
+     */
+    record Hiding(long writer, String namespace, String name) implements Notice {}
+
+    /** The routines that a transaction sees after DDL on one. It cannot see those of others that overlap with it. */
+    record Routines(long writer, Map<String, List<SourceRoutine>> byName) implements Notice {}
+
+    /** Every table has been described. */
+    record Listed() implements Notice {}
+
+    /** Only makes a commit. */
+    record Tick() implements Notice {}
+}

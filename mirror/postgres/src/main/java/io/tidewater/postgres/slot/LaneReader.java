@@ -1,0 +1,307 @@
+package io.tidewater.postgres.slot;
+
+import com.google.common.collect.Comparators;
+import io.tidewater.base.Environment;
+import io.tidewater.base.UserError;
+import io.tidewater.capture.ResumeRequest;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceConnections;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.connection.Tasks;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the log on {@link Lanes}, several times as fast as the stream can: a backlog in long stretches, and then short
+ * ones at the end of the log for as long as rows come faster than the stream could bring them. The short ones go to a
+ * standby if there is one that keeps up.
+ *
+ * <p>Decoding a stretch begins at the slot's restart point, which a long transaction holds back. Stretches then grow,
+ * to keep the log from being read over and over.
+ */
+final class LaneReader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LaneReader.class);
+
+    /** Stretches grow to this many times the log that each reads twice, and rarely past as many times their usual size. */
+    private static final int GROWTH = 4;
+
+    /** How often a stretch is cut at the end of the log. Each costs some milliseconds, and a commit waits for its own. */
+    private static final Duration PACE = Duration.ofMillis(250);
+
+    /** Half of what one stream brings over a network. */
+    private static final long BUSY_MESSAGES_PER_SECOND = 60_000;
+
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration RATE_WINDOW = Duration.ofSeconds(3);
+    private static final Duration ADVANCE_INTERVAL = Duration.ofSeconds(2);
+
+    private enum Ending {
+        /** The stream can take over. */
+        CALM,
+        /** The other server should go on. */
+        HAND_OVER
+    }
+
+    /** @param stretchBytes their usual size, which is also the backlog that is worth a catch-up */
+    record Options(int lanes, boolean binary, long stretchBytes) {}
+
+    private final SourceDatabase database;
+    private final Options options;
+    private final Intake intake;
+    private final MessageQueue queue;
+    private final LongSupplier confirmed;
+    private final LongAdder standbyStretches;
+    private final SourceConnections links;
+    private final LaneWatch watch = new LaneWatch();
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("postgres-catch-up-planner-", 0).factory());
+
+    private volatile @Nullable Lanes inUse;
+    private volatile long reread;
+    private volatile boolean busy;
+    private volatile boolean hasStalled;
+    private long windowNanos = System.nanoTime();
+    private long windowMessages;
+
+    /** The end of the last stretch that was transferred whole. */
+    private long readThrough;
+
+    LaneReader(
+            SourceDatabase database,
+            Options options,
+            Intake intake,
+            MessageQueue queue,
+            LongSupplier confirmed,
+            LongAdder standbyStretches) {
+        this.database = database;
+        this.options = options;
+        this.intake = intake;
+        this.queue = queue;
+        this.confirmed = confirmed;
+        this.standbyStretches = standbyStretches;
+        this.links = new SourceConnections(database);
+    }
+
+    /** Reads until the stream can take over. Meanwhile it moves the slot itself up to what is confirmed. */
+    void read() throws SQLException, InterruptedException {
+        try {
+            readOnAnyServer();
+        } catch (CancellationException e) {
+            if (hasStalled) { // Then it is the catch-up that was closed, and not its reader.
+                throw new SQLException("The catch-up has stalled.", e);
+            }
+            throw e;
+        }
+    }
+
+    private void readOnAnyServer() throws SQLException, InterruptedException {
+        String history;
+        Optional<SourceDatabase> secondary;
+        try (SourceConnection replication = links.connectForReplication(Map.of())) {
+            history = Lanes.historyOf(replication);
+            secondary = database.standby()
+                    .filter(_ -> replication.test("SELECT current_setting('server_version_num')::int >= 160000"));
+        }
+        Future<?> advancing = threads.submit(() -> keepAdvancing(history));
+        for (Duration delay = Duration.ZERO; ; delay = StandbyLanes.RETRY) {
+            try (var standby = new StandbyLanes(secondary, delay, this::openOn)) {
+                try (Lanes primary = Lanes.onPrimary(database, options.lanes(), options.binary())) {
+                    if (read(primary, Optional.of(standby), advancing) == Ending.CALM) {
+                        return;
+                    }
+                }
+                try {
+                    LOG.info("A standby decodes the log from here on");
+                    if (read(standby.from(Long.MAX_VALUE).orElseThrow(), Optional.empty(), advancing) == Ending.CALM) {
+                        return;
+                    }
+                    LOG.info("The standby is behind, so the primary decodes the log again");
+                } catch (DatabaseException | SQLException e) {
+                    LOG.warn("Decoding on the standby failed, so the primary does it again. {}", e.getMessage());
+                }
+            }
+        }
+    }
+
+    private Lanes openOn(SourceDatabase standby) {
+        Lanes lanes;
+        try (SourceConnection primary = links.connectForReplication(Map.of())) {
+            lanes = Lanes.onStandby(standby, options.lanes(), options.binary(), primary);
+        }
+        try (SourceConnection primary = links.connect()) {
+            if (SlotState.endOfLog(primary) - lanes.start() > options.stretchBytes()) {
+                throw new UserError("It is too far behind.");
+            }
+            return lanes;
+        } catch (RuntimeException e) {
+            lanes.close();
+            throw e;
+        }
+    }
+
+    /** @param standby empty if these are its own lanes */
+    private Ending read(Lanes lanes, Optional<StandbyLanes> standby, Future<?> advancing)
+            throws SQLException, InterruptedException {
+        BlockingQueue<Optional<Future<Lanes.Decoded>>> stretches = new LinkedBlockingQueue<>();
+        long from = Math.max(queue.lastCommit(), readThrough);
+        if (lanes.start() > from) {
+            throw new ResumeRequest("the replication slot has moved past commits that were not read");
+        }
+        // A transaction that the stream left unfinished is read however little log follows it.
+        boolean owed = queue.openMessages() > 0;
+        inUse = lanes;
+        Future<Ending> planning = threads.submit(() -> {
+            try (SourceConnection primary = links.connect()) {
+                return new Planner(lanes, standby, primary, from, owed).run(next -> stretches.add(Optional.of(next)));
+            } finally {
+                stretches.add(Optional.empty());
+            }
+        });
+        try {
+            for (var next = stretches.take(); next.isPresent(); next = stretches.take()) {
+                Lanes.Decoded stretch = Tasks.await(next.get());
+                reread = stretch.reread();
+                count(lanes.transfer(stretch, intake, queue, watch));
+                readThrough = stretch.end();
+                standbyStretches.add(standby.isEmpty() ? 1 : 0);
+                if (advancing.isDone()) {
+                    Tasks.await(advancing);
+                }
+            }
+            return Tasks.await(planning);
+        } finally {
+            planning.cancel(true);
+        }
+    }
+
+    /** It turns busy as soon as a window has its messages, and calm only at the end of one that has not. */
+    private void count(long messages) {
+        windowMessages += messages;
+        long elapsed = System.nanoTime() - windowNanos;
+        boolean isFast =
+                windowMessages * 1e9 > BUSY_MESSAGES_PER_SECOND * (double) Math.max(elapsed, RATE_WINDOW.toNanos());
+        if (isFast || elapsed > RATE_WINDOW.toNanos()) {
+            busy = isFast;
+            windowNanos += elapsed;
+            windowMessages = 0;
+        }
+    }
+
+    /** Cuts the log into stretches, on a thread of its own so that no lane waits for another's transfer. */
+    private final class Planner {
+        private final Lanes lanes;
+        private final Optional<StandbyLanes> standby;
+        private final SourceConnection primary;
+        private final RestartPoints restartPoints;
+        private long next;
+        private boolean owed;
+        private long cutNanos = System.nanoTime() - PACE.toNanos();
+
+        Planner(Lanes lanes, Optional<StandbyLanes> standby, SourceConnection primary, long from, boolean owed) {
+            this.lanes = lanes;
+            this.standby = standby;
+            this.primary = primary;
+            this.restartPoints = new RestartPoints(primary);
+            this.next = from;
+            this.owed = owed;
+        }
+
+        Ending run(Consumer<Future<Lanes.Decoded>> stretches) throws InterruptedException {
+            long usual = options.stretchBytes();
+            while (true) {
+                TemporarySlot lane = lanes.awaitIdle();
+                long endOnPrimary = SlotState.endOfLog(primary);
+                if (endOnPrimary - next <= usual) {
+                    Environment.SYSTEM.sleep(
+                            Comparators.max(Duration.ZERO, PACE.minusNanos(System.nanoTime() - cutNanos)));
+                    cutNanos = System.nanoTime();
+                    // Beside a long transaction only the stream reads nothing twice.
+                    long leftToStream = reread > GROWTH * usual ? usual / 2 : busy ? -1 : usual / 16;
+                    if (!owed && endOnPrimary - next <= leftToStream && lanes.areIdleBut(1)) {
+                        return Ending.CALM;
+                    }
+                    restartPoints.markNow();
+                }
+                long end = lanes.endOfLog(lane);
+                if (standby.isPresent()
+                        ? standby.get().from(next).isPresent() && end - next <= usual
+                        : endOnPrimary - end > usual) {
+                    return Ending.HAND_OVER;
+                }
+                long size = sizeFor(end - next);
+                if (size == 0) {
+                    lanes.release(lane);
+                    Environment.SYSTEM.sleep(POLL);
+                    continue;
+                }
+                stretches.accept(lanes.decode(lane, next, next + size));
+                next += size;
+                owed = false;
+            }
+        }
+
+        /** Zero if it is better to wait for more log, or for the other lanes. */
+        private long sizeFor(long unread) {
+            long usual = options.stretchBytes();
+            long shortest = Math.max(usual / 2, reread / 2);
+            boolean follows = busy && reread <= GROWTH * usual && unread >= reread / 4;
+            if (unread <= 0 || (unread < shortest && !follows && !lanes.areIdleBut(1))) {
+                return 0;
+            }
+            long longest = Math.max(Math.clamp(GROWTH * reread, usual, GROWTH * usual), 2 * reread);
+            long size = Math.clamp(unread / options.lanes(), shortest, longest);
+            return unread - size < shortest ? unread : size;
+        }
+    }
+
+    /** Moves the mirror's own slot, which nobody else reads meanwhile, and ends a reading that has stalled. */
+    private void keepAdvancing(String history) {
+        while (true) {
+            Environment.SYSTEM.sleep(ADVANCE_INTERVAL);
+            long place = confirmed.getAsLong();
+            try (SourceConnection replication = links.connectForReplication(Map.of())) {
+                if (!history.equals(Lanes.historyOf(replication))) {
+                    throw new ResumeRequest("another server has become the primary");
+                }
+                if (watch.hasStalled(replication)) {
+                    LOG.warn("The catch-up is silent, though PostgreSQL is not working for it");
+                    hasStalled = true;
+                    LaneWatch.endLanes(replication);
+                    abort();
+                }
+                if (SlotState.find(replication)
+                        .filter(slot -> slot.confirmed() < place)
+                        .isPresent()) {
+                    LiveStream.skip(replication, "@mirror@", place);
+                }
+            }
+        }
+    }
+
+    /** Ends the reading, without waiting for any server. Any thread may call it. */
+    void abort() {
+        Optional.ofNullable(inUse).ifPresent(Lanes::abort);
+        links.close();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        links.cancelAndClose();
+    }
+}

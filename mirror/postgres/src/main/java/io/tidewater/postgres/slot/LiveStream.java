@@ -1,0 +1,123 @@
+package io.tidewater.postgres.slot;
+
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.connection.CopyStream;
+import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.postgresql.copy.CopyDual;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** Reads the slot over the replication protocol, which brings each commit at once but sends each row by itself. */
+final class LiveStream {
+    /** The plugin's message follows a type, two places in the log and a time. */
+    private static final int PAYLOAD_OFFSET = 25;
+
+    private static final Duration FEEDBACK_INTERVAL = Duration.ofMillis(500);
+
+    private final CopyDual copy;
+    private final CopyStream in;
+    private final LongSupplier confirmed;
+    private long feedbackNanos = System.nanoTime();
+
+    LiveStream(SourceConnection replication, long from, boolean binary, boolean streaming, LongSupplier confirmed)
+            throws SQLException {
+        this.confirmed = confirmed;
+        // Commits wait behind a block, and a block is what PostgreSQL gathers in this much memory.
+        replication.run("""
+                SELECT set_config(name, least(setting::int, 8192)::text, false) FROM pg_settings
+                WHERE name = 'logical_decoding_work_mem'""");
+        this.copy = start(replication, "@mirror@", from, binary, streaming);
+        this.in = replication.inPieces(copy);
+    }
+
+    /**
+     * Moves a slot that nobody reads to a later place. An advance takes the restart point only one step past what was
+     * confirmed before it, so the place is first confirmed unread.
+     *
+     * @param unused a replication connection that has never streamed, since PostgreSQL ends any second logical stream
+     *     without hearing from it
+     */
+    static void skip(SourceConnection unused, String slot, long place) {
+        try {
+            CopyDual copy = start(unused, slot, place, false, false);
+            confirm(copy, place);
+            unused.inPieces(copy).end();
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+        SlotState.advance(unused, slot, place);
+    }
+
+    private static CopyDual start(
+            SourceConnection replication, String slot, long from, boolean binary, boolean streaming)
+            throws SQLException {
+        return replication
+                .copies()
+                .copyDual(replication.named(
+                        "START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', publication_names '@mirror@', messages 'true', binary '%s', streaming '%s')"
+                                .formatted(slot, LogSequenceNumber.valueOf(from).asString(), binary, streaming)));
+    }
+
+    /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
+    void readInto(
+            MessageQueue queue,
+            Intake intake,
+            StallWatch watch,
+            BooleanSupplier isOver,
+            BooleanSupplier hasFallenBehind)
+            throws SQLException, InterruptedException {
+        MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
+        long askedNanos = System.nanoTime();
+        CopyStream.Progress skipping = () -> {
+            watch.heard();
+            if (isDue(feedbackNanos)) {
+                sendFeedback();
+            }
+        };
+        StallWatch.Read next = () -> in.next() ? intake.read(in, PAYLOAD_OFFSET, skipping) : null;
+        for (byte[] message = watch.read(next); message != null; message = watch.read(next)) {
+            boolean keepalive = message[0] == 'k';
+            if (!keepalive) {
+                queue.add(message, PAYLOAD_OFFSET, stalled);
+            }
+            if (isOver.getAsBoolean()) {
+                return;
+            }
+            if (isDue(feedbackNanos) || (keepalive && message[message.length - 1] != 0)) {
+                sendFeedback();
+            }
+            if (!keepalive && isDue(askedNanos)) {
+                askedNanos = System.nanoTime();
+                if (hasFallenBehind.getAsBoolean()) {
+                    return;
+                }
+            }
+        }
+        throw new UserError("PostgreSQL ended the replication stream.");
+    }
+
+    private static boolean isDue(long lastNanos) {
+        return System.nanoTime() - lastNanos >= FEEDBACK_INTERVAL.toNanos();
+    }
+
+    private void sendFeedback() throws SQLException {
+        feedbackNanos = System.nanoTime();
+        confirm(copy, confirmed.getAsLong());
+    }
+
+    private static void confirm(CopyDual copy, long place) throws SQLException {
+        // Written, flushed and applied, then no clock and no request for a reply.
+        ByteBuffer status = ByteBuffer.allocate(34)
+                .put((byte) 'r')
+                .putLong(place)
+                .putLong(place)
+                .putLong(place);
+        copy.writeToCopy(status.array(), 0, status.capacity());
+        copy.flushCopy();
+    }
+}

@@ -1,0 +1,2 @@
+/** Reading the replication slot: live, or on several connections while far behind. */
+package io.tidewater.postgres.slot;

@@ -1,2 +1,0 @@
-/** PostgreSQL's tables and values in the mirror's terms. */
-package io.tidewater.postgres.tables;
