@@ -1,2 +1,2 @@
-/** Read-only users and their grants, kept in the store for query nodes and the Iceberg catalog alike. */
+/** Who may read what: the mirror's users and their grants, and the source's roles, privileges and policies. */
 package io.tidewater.table.access;

@@ -1,0 +1,151 @@
+package io.tidewater.table.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.tidewater.base.Json;
+import io.tidewater.table.schema.Attributes;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Who may read what at the source, as of one look at its catalog. It is one topic of the database's attributes, with an
+ * entry for each role, schema, relation and function. Unlike the other topics, the newest holds for reads at every position.
+ * Entries are parsed when first used. Any thread may call.
+ */
+public final class SourceAccess {
+    public static final String TOPIC = "access";
+
+    /** That of a source without roles, or of one that capture has not looked at yet. */
+    public static final SourceAccess NONE = new SourceAccess(Attributes.NONE);
+
+    /** The kinds of entry. An entry's name is its kind's prefix and an oid. */
+    public enum Kind {
+        ROLE("role."),
+        SCHEMA("schema."),
+        RELATION("relation."),
+        FUNCTION("function.");
+
+        private final String prefix;
+
+        Kind(String prefix) {
+            this.prefix = prefix;
+        }
+
+        public String entry(long oid) {
+            return prefix + oid;
+        }
+
+        /** The entries of this kind, by oid. */
+        public Map<Long, String> among(Attributes entries) {
+            return entries.topic(prefix.substring(0, prefix.length() - 1)).values().entrySet().stream()
+                    .collect(ImmutableMap.toImmutableMap(entry -> Long.valueOf(entry.getKey()), Map.Entry::getValue));
+        }
+    }
+
+    /** The entry that names the database's history. Oids mean the same in two records only if it is the same. */
+    public static final String IDENTITY = "identity";
+
+    /** The entry with what {@code ALTER DATABASE … SET} and {@code ALTER ROLE ALL SET} have given, by lower-case name. */
+    public static final String SETTINGS = "settings";
+
+    /** @param users the roles with {@code USAGE} */
+    public record Schema(String name, Grantees users) {}
+
+    /** @param callers the roles with {@code EXECUTE} */
+    public record Function(long schema, long owner, Grantees callers) {}
+
+    record Settings(Map<String, String> values) {}
+
+    private final Attributes entries;
+    private final Supplier<SourceAccess> rolesAlone;
+    private final Supplier<Map<Long, Role>> roles;
+    private final Supplier<Map<String, Role>> rolesByName;
+    private final Supplier<Map<Long, Schema>> schemas;
+    private final Map<Long, Optional<RelationAccess>> relations = new ConcurrentHashMap<>();
+    private final Map<Long, RoleRights> rights = new ConcurrentHashMap<>();
+
+    private SourceAccess(Attributes entries) {
+        this.entries = entries;
+        rolesAlone = Suppliers.memoize(() -> new SourceAccess(Attributes.of(Maps.filterKeys(
+                entries.values(),
+                name -> !name.startsWith(Kind.RELATION.prefix) && !name.startsWith(Kind.FUNCTION.prefix)))));
+        roles = Suppliers.memoize(() -> all(Kind.ROLE, Role.class));
+        rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(roles(), Role::name));
+        schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));
+    }
+
+    public static SourceAccess of(Attributes database) {
+        return NONE.updated(database);
+    }
+
+    /** The record in these attributes, which is this very object unless it has changed. */
+    public SourceAccess updated(Attributes database) {
+        Attributes now = database.topic(TOPIC);
+        return now.equals(entries) ? this : new SourceAccess(now);
+    }
+
+    public boolean exists() {
+        return !entries.values().isEmpty();
+    }
+
+    /** What it says of a snapshot with these attributes. It knows no relation of one from before the source was restored. */
+    public SourceAccess about(Attributes snapshot) {
+        Optional<String> identity = snapshot.get(TOPIC + "." + IDENTITY);
+        return identity.isEmpty() || identity.equals(entries.get(IDENTITY)) ? this : rolesAlone.get();
+    }
+
+    /** The settings that a session of the role starts with, over the server's. */
+    public Map<String, String> settingsOf(Role role) {
+        Map<String, String> all = new HashMap<>();
+        parse(SETTINGS, Settings.class).ifPresent(database -> all.putAll(database.values()));
+        all.putAll(role.settings());
+        return all;
+    }
+
+    public Collection<Role> roles() {
+        return roles.get().values();
+    }
+
+    public Optional<RoleRights> role(long oid) {
+        return Optional.ofNullable(roles.get().get(oid)).map(this::rightsOf);
+    }
+
+    public Optional<RoleRights> role(String name) {
+        return Optional.ofNullable(rolesByName.get().get(name)).map(this::rightsOf);
+    }
+
+    /** By oid. */
+    public Map<Long, Schema> schemas() {
+        return schemas.get();
+    }
+
+    /** A table or view. Empty if it is newer than the record, or was dropped long before. */
+    public Optional<RelationAccess> relation(long oid) {
+        return relations.computeIfAbsent(oid, _ -> parse(Kind.RELATION.entry(oid), RelationAccess.class));
+    }
+
+    /** A function in SQL. Empty if it is newer than the record, or was dropped long before. */
+    public Optional<Function> function(long oid) {
+        return parse(Kind.FUNCTION.entry(oid), Function.class);
+    }
+
+    private RoleRights rightsOf(Role role) {
+        return rights.computeIfAbsent(role.oid(), _ -> new RoleRights(role, roles.get(), this));
+    }
+
+    private <T> Optional<T> parse(String entry, Class<T> type) {
+        return entries.get(entry).map(json -> Json.parse(json.getBytes(UTF_8), type));
+    }
+
+    private <T> Map<Long, T> all(Kind kind, Class<T> type) {
+        return ImmutableMap.copyOf(
+                Maps.transformValues(kind.among(entries), json -> Json.parse(json.getBytes(UTF_8), type)));
+    }
+}
