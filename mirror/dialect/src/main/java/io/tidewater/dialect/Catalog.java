@@ -24,6 +24,29 @@ public interface Catalog {
     /** Called for each name that the reader needs a grant for, before anything is learned of it. Throws to deny access. */
     default void requireGrant(@Nullable String schema, String name) {}
 
+    /** Whose privileges and policies hold within a view that is not {@code security_invoker}. */
+    default Actor ownerOf(Relation.SourceView view) {
+        return Actor.SESSION;
+    }
+
+    /**
+     * The policies by which the actor reads a table, or nothing if it reads every row.
+     *
+     * @throws io.tidewater.pgsql.PgException if they cannot be applied here
+     */
+    default Optional<RowSecurity> rowSecurity(Relation.Table table, Actor actor) {
+        return Optional.empty();
+    }
+
+    /**
+     * The present names of the columns of a table or view that the actor may not refer to.
+     *
+     * @throws io.tidewater.pgsql.PgException 42501 if a role of the source may read none of it
+     */
+    default Set<String> closedColumns(Relation relation, Actor actor) {
+        return Set.of();
+    }
+
     /** The schema in which the search path finds one of the source's own types. */
     default Optional<String> schemaOfType(String name) {
         return Optional.of("public");

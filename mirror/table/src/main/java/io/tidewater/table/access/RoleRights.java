@@ -77,9 +77,8 @@ public final class RoleRights {
 
     /** The policies that it reads the table by, or nothing if it reads every row. Without a permissive one it reads none. */
     public Optional<List<RelationAccess.Policy>> policies(RelationAccess table) {
-        boolean exempt = role.superuser()
-                || role.bypassesRowSecurity()
-                || (hasPrivilegesOf(table.owner()) && !table.forced());
+        boolean exempt =
+                role.superuser() || role.bypassesRowSecurity() || (hasPrivilegesOf(table.owner()) && !table.forced());
         return !table.rowSecurity() || exempt
                 ? Optional.empty()
                 : Optional.of(table.policies().stream()

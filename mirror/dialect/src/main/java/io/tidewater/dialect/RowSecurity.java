@@ -1,0 +1,19 @@
+package io.tidewater.dialect;
+
+import java.util.List;
+
+/**
+ * The policies by which one role reads one table. Without a permissive one it reads no row.
+ *
+ * @param role whose privileges and policies hold for what the conditions read
+ */
+public record RowSecurity(Actor.Role role, List<Policy> policies) {
+    /**
+     * @param condition as {@code pg_get_expr} printed it. It names the table's own columns bare, and within a subquery
+     *     after the table's name of that moment.
+     * @param table the table itself, as the condition calls it
+     * @param inputs every relation that the condition can read, the table among them
+     */
+    public record Policy(
+            String name, boolean permissive, String condition, Relation.Bound table, List<Relation.Bound> inputs) {}
+}
