@@ -1,6 +1,7 @@
 package io.tidewater.postgres;
 
 import com.google.common.collect.Sets;
+import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
@@ -59,6 +60,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             List<OtherMirror> others,
             long nanoTime) {}
 
+    private final Environment environment;
     private final SourceConnections links;
     private final FactWriter facts;
     private final Attributes published;
@@ -79,6 +81,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     /** @param onFailure runs at once, on any thread, whereas capture may be too busy to {@link #check} */
     Housekeeper(SourceDatabase database, Attributes published, Runnable onFailure) {
+        this.environment = database.environment();
         this.published = published;
         this.onFailure = onFailure;
         this.links = new SourceConnections(database);
@@ -195,7 +198,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 long endOfLog = SlotState.endOfLog(link);
                 List<OtherMirror> others = OtherMirror.all(link);
                 health = SlotState.find(link)
-                        .map(slot -> new Health(endOfLog, slot, missing, others, System.nanoTime()));
+                        .map(slot -> new Health(endOfLog, slot, missing, others, environment.nanoTime()));
                 tickOnRequest(link);
                 restartPoints.mark(endOfLog);
             }
@@ -204,8 +207,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     /** For one interval. Each piece of a copy asks for a tick, so these do nothing else. */
     private void tickOnRequest(SourceConnection link) throws InterruptedException {
-        long end = System.nanoTime() + TICK_INTERVAL.toNanos();
-        while (end - System.nanoTime() > 0 && tickWanted.tryAcquire(end - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        long end = environment.nanoTime() + TICK_INTERVAL.toNanos();
+        while (end - environment.nanoTime() > 0
+                && tickWanted.tryAcquire(end - environment.nanoTime(), TimeUnit.NANOSECONDS)) {
             tickWanted.drainPermits();
             emitTick(link);
         }
@@ -249,7 +253,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     /** A request for a table that has been set aside waits until the earlier one is met. */
-    private void announceRequested(Announcer announcer) throws InterruptedException {
+    private void announceRequested(Announcer announcer) {
         Set<Long> tables = new TreeSet<>(unannounced);
         tables.removeAll(announcer.locked());
         unannounced.removeAll(tables);
@@ -257,7 +261,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     /** Returns once the tables that are set aside now have been announced. Meanwhile it meets other requests. */
-    private void outlastLocks(Announcer announcer) throws InterruptedException {
+    private void outlastLocks(Announcer announcer) {
         Set<Long> left = new HashSet<>(announcer.locked());
         while (!left.isEmpty()) {
             announceRequested(announcer);
@@ -267,11 +271,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     /** It has described its tables under the former settings, and those that it creates cannot yet be listed. */
-    private void outlastOpenDdl(SourceConnection link) throws InterruptedException {
+    private void outlastOpenDdl(SourceConnection link) {
         var writers = new OpenWriters(link, List.of(Receipts.table(link)));
         while (!writers.haveEnded(link)) {
             lockWait = Optional.of("a table that is being created or altered");
-            Thread.sleep(DDL_POLL);
+            environment.sleep(DDL_POLL);
         }
         lockWait = Optional.empty();
     }

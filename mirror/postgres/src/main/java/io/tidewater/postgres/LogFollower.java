@@ -1,6 +1,7 @@
 package io.tidewater.postgres;
 
 import com.google.common.base.Suppliers;
+import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
 import io.tidewater.capture.ResumeRequest;
@@ -71,6 +72,7 @@ final class LogFollower implements AutoCloseable {
         }
     }
 
+    private final Environment environment;
     private final Start start;
     private final RereadHints lessons;
     private final CatalogStore catalogs;
@@ -95,7 +97,7 @@ final class LogFollower implements AutoCloseable {
     private volatile boolean hasPublished;
     private final LongAdder commits = new LongAdder();
     private volatile long publishedPosition;
-    private long receivedNanos = System.nanoTime();
+    private long receivedNanos;
     private volatile long silentNanos;
     private volatile OptionalLong readingMirrorSince = OptionalLong.empty();
     private int transaction;
@@ -114,6 +116,8 @@ final class LogFollower implements AutoCloseable {
             CatalogStore catalogs,
             MirrorWriter mirrorWriter,
             Supplier<ExactReader> readers) {
+        this.environment = context.environment();
+        this.receivedNanos = environment.nanoTime();
         Optional<Bookmark> continued = start.continued();
         this.start = start;
         this.lessons = lessons;
@@ -224,15 +228,15 @@ final class LogFollower implements AutoCloseable {
     }
 
     private void decode(Duration wait) {
-        long began = System.nanoTime();
+        long began = environment.nanoTime();
         for (int bytes = 0; bytes < BYTES_PER_READ; ) {
             if (finishing != null && !finishing.getAsBoolean()) {
                 return;
             }
             finishing = null;
             int taken = slot.queue().poll(bytes == 0 ? wait : Duration.ZERO, this::take);
-            receivedNanos = taken > 0 ? System.nanoTime() : receivedNanos;
-            silentNanos = System.nanoTime() - receivedNanos;
+            receivedNanos = taken > 0 ? environment.nanoTime() : receivedNanos;
+            silentNanos = environment.nanoTime() - receivedNanos;
             if (taken == 0 || receivedNanos - began > TIME_PER_READ.toNanos()) {
                 return;
             }
@@ -278,7 +282,7 @@ final class LogFollower implements AutoCloseable {
     }
 
     private Optional<Snapshot> atLastCommit() {
-        readingMirrorSince = OptionalLong.of(readingMirrorSince.orElse(System.nanoTime()));
+        readingMirrorSince = OptionalLong.of(readingMirrorSince.orElse(environment.nanoTime()));
         return stage == Stage.FOLLOWING
                 ? readers.get().at(new Position(lastCommit + start.positionShift()), Duration.ZERO)
                 : Optional.empty();
@@ -391,7 +395,7 @@ final class LogFollower implements AutoCloseable {
                 slot.standbyStretches(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
-                Duration.ofNanos(System.nanoTime() - readingMirrorSince.orElse(System.nanoTime())),
+                Duration.ofNanos(environment.nanoTime() - readingMirrorSince.orElse(environment.nanoTime())),
                 slot.queue().streamedMessages());
     }
 

@@ -187,7 +187,7 @@ public final class PostgresCaptureNode implements Node {
 
     private List<String> warnings(Housekeeper.Health health, long backlog) {
         List<String> warnings = new ArrayList<>();
-        Duration silence = Duration.ofNanos(System.nanoTime() - health.nanoTime());
+        Duration silence = Duration.ofNanos(context.environment().nanoTime() - health.nanoTime());
         if (silence.compareTo(NOTABLE_SILENCE) > 0) {
             warnings.add("PostgreSQL has not answered for %d s.".formatted(silence.toSeconds()));
         }

@@ -97,7 +97,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     PostgresSource(NodeContext context, WatchedStore store) {
         this.context = context;
         this.store = store;
-        this.database = SourceDatabase.of(context.config());
+        this.database = SourceDatabase.of(context.config(), context.environment());
         this.catalogs = new CatalogStore(context.environment(), store);
         this.staleSettings = new StaleSettings(context.config());
         this.highest = new HighestPosition(context);
@@ -142,6 +142,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 Timelines.of(start.published()).stage(),
                 start.positionShift());
         var disk = new JournaledMap(
+                context.environment(),
                 context.self().dataDir().resolve("row-index"),
                 start.run(),
                 start.continued().map(Bookmark::point));
@@ -155,7 +156,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 context.get(Settings.SOURCE_ROW_CACHE).orElse(DEFAULT_ROW_CACHE_BYTES),
                 () -> publishedPosition);
         resumed = new Resumed(
-                start, disk, index, new OmittedValues(lessons.trackedTables, recent, this::newestMirror, valueLookups));
+                start,
+                disk,
+                index,
+                new OmittedValues(
+                        context.environment(), lessons.trackedTables, recent, this::newestMirror, valueLookups));
         recover(index, start);
     }
 
@@ -194,8 +199,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         boolean succeedsLostStore = false;
         if (cursor.isEmpty()) {
             SlotClaim.requireOwnStore(link, context.config(), store);
-            succeedsLostStore =
-                    SlotClaim.write(context.config(), store, server.trace().history() != 0);
+            succeedsLostStore = SlotClaim.write(
+                    context.environment(),
+                    context.config(),
+                    store,
+                    server.trace().history() != 0);
         }
         repair.fitLogs();
         Optional<MirrorCatalog.Stored> stored = catalogAt(published);

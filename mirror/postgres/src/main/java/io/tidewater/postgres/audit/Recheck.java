@@ -1,6 +1,7 @@
 package io.tidewater.postgres.audit;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
@@ -35,6 +36,7 @@ final class Recheck implements AutoCloseable {
 
     private record Verdict(MirroredTable table, boolean same) {}
 
+    private final Environment environment;
     private final ClusterConfig config;
     private final MirrorCatalog catalog;
     private final Copier.Requests requests;
@@ -45,7 +47,7 @@ final class Recheck implements AutoCloseable {
 
     private @Nullable CompletableFuture<List<Verdict>> round;
     private long doubtsBeforeRound;
-    private volatile long dueNanos = System.nanoTime();
+    private volatile long dueNanos;
 
     Recheck(
             ClusterConfig config,
@@ -53,6 +55,8 @@ final class Recheck implements AutoCloseable {
             MirrorCatalog catalog,
             Copier.Requests requests,
             SourceAuditor.Mirror mirror) {
+        this.environment = database.environment();
+        this.dueNanos = environment.nanoTime();
         this.config = config;
         this.catalog = catalog;
         this.requests = requests;
@@ -68,8 +72,8 @@ final class Recheck implements AutoCloseable {
             LOG.info(
                     "{} tables have yet to be compared in full",
                     catalog.unproven().size());
-        } else if (round == null && System.nanoTime() - dueNanos >= 0) {
-            dueNanos = System.nanoTime() + PAUSE.toNanos();
+        } else if (round == null && environment.nanoTime() - dueNanos >= 0) {
+            dueNanos = environment.nanoTime() + PAUSE.toNanos();
             List<MirroredTable> tables = new ArrayList<>(catalog.unproven());
             tables.removeIf(table -> catalog.unfinished().containsKey(table.id()));
             Collections.shuffle(tables); // So that one which always fails keeps no other waiting.
@@ -98,7 +102,7 @@ final class Recheck implements AutoCloseable {
         try {
             ExactReader reader = mirror.open();
             try (SourceDigests source = SourceDigests.take(config, links)) {
-                long start = System.nanoTime();
+                long start = environment.nanoTime();
                 requests.tick();
                 Snapshot snapshot = reader.at(new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
                         .orElseThrow(() -> new IllegalStateException("Capture is too far behind"));
@@ -110,7 +114,7 @@ final class Recheck implements AutoCloseable {
                         }
                         verdicts.add(new Verdict(table, same));
                     }
-                    if (System.nanoTime() - start > SNAPSHOT_LIFE.toNanos()) {
+                    if (environment.nanoTime() - start > SNAPSHOT_LIFE.toNanos()) {
                         break;
                     }
                 }
@@ -119,7 +123,7 @@ final class Recheck implements AutoCloseable {
             if (!thread.isShutdown()) {
                 LOG.warn("Comparing tables in full failed, and is tried again", e);
             }
-            dueNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+            dueNanos = environment.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
         }
         return verdicts;
     }

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,16 +39,24 @@ final class RowCheck {
     /** For each table. It ends a lookup that no file's bounds can narrow. */
     private static final Duration SCAN_BUDGET = Duration.ofSeconds(3);
 
+    private final Environment environment;
     private final SourceAuditor.Mirror mirror;
     private final Copier.Requests requests;
-    private final RandomGenerator random = RandomGenerator.getDefault();
+
     private final LongAdder comparedRows;
     private final Misses misses;
     private long checkedThrough;
     private long deadlineNanos;
     private long waitedNanos;
 
-    RowCheck(SourceAuditor.Mirror mirror, Copier.Requests requests, LongAdder comparedRows, Misses misses) {
+    RowCheck(
+            Environment environment,
+            SourceAuditor.Mirror mirror,
+            Copier.Requests requests,
+            LongAdder comparedRows,
+            Misses misses) {
+        this.environment = environment;
+
         this.misses = misses;
         this.mirror = mirror;
         this.requests = requests;
@@ -85,7 +92,7 @@ final class RowCheck {
         for (MirroredTable table : withoutWriters(link, due)) {
             if (before.tables().contains(table.schema())) {
                 attempt(table, () -> {
-                    var sample = new RowSample(table, before, random, this::checkBudget);
+                    var sample = new RowSample(table, before, environment.random(), this::checkBudget);
                     sample.take(session, Leaf.of(link, table.source().leaves()));
                     samples.add(sample);
                 });
@@ -112,7 +119,7 @@ final class RowCheck {
                 .map(table -> new OpenWriters(link, table.source().leaves()))
                 .toList();
         for (int poll = 0; poll < WRITER_POLLS && !writers.stream().allMatch(it -> it.haveEnded(link)); poll++) {
-            Environment.SYSTEM.sleep(WRITER_POLL);
+            environment.sleep(WRITER_POLL);
             waitedNanos += WRITER_POLL.toNanos();
         }
         return IntStream.range(0, tables.size())
@@ -122,14 +129,14 @@ final class RowCheck {
     }
 
     private Optional<Snapshot> await(ExactReader reader, long position) {
-        long start = System.nanoTime();
+        long start = environment.nanoTime();
         Optional<Snapshot> snapshot = reader.at(new Position(position), CAPTURE_PATIENCE);
-        waitedNanos += System.nanoTime() - start;
+        waitedNanos += environment.nanoTime() - start;
         return snapshot;
     }
 
     private void attempt(MirroredTable table, Runnable work) {
-        deadlineNanos = System.nanoTime() + SCAN_BUDGET.toNanos();
+        deadlineNanos = environment.nanoTime() + SCAN_BUDGET.toNanos();
         try {
             work.run();
         } catch (OwnerSession.TimedOut _) {
@@ -148,7 +155,7 @@ final class RowCheck {
     }
 
     private void checkBudget() {
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (environment.nanoTime() - deadlineNanos > 0) {
             throw new OverBudget();
         }
     }

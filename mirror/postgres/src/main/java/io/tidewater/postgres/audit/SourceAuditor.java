@@ -62,6 +62,7 @@ public final class SourceAuditor implements AutoCloseable {
 
     private record Connections(SourceConnection link, OwnerSession session) {}
 
+    private final Environment environment;
     private final MirrorCatalog catalog;
     private final Copier.Requests requests;
     private final Mirror mirror;
@@ -105,19 +106,20 @@ public final class SourceAuditor implements AutoCloseable {
             MirrorCatalog catalog,
             Copier.Requests requests,
             Mirror mirror) {
+        this.environment = database.environment();
         this.catalog = catalog;
         this.requests = requests;
         this.mirror = mirror;
-        this.lostRows = new LostRows(Environment.SYSTEM, mirror, catalog);
+        this.lostRows = new LostRows(environment, mirror, catalog);
         this.interval = config.get(Settings.SOURCE_AUDIT_INTERVAL);
         this.links = new SourceConnections(database);
         this.recheck = new Recheck(config, database, catalog, requests, mirror);
         this.receipts = receipts;
-        this.unseenDdl = new UnseenDdl(catalog, receipts, requests, this::repairUnseen);
-        this.rowCheck = new RowCheck(mirror, requests, comparedRows, misses);
-        this.dueNanos =
-                System.nanoTime() + Comparators.min(interval, CATALOG_INTERVAL).toNanos();
-        this.rowsDueNanos = System.nanoTime() + interval.toNanos();
+        this.unseenDdl = new UnseenDdl(environment, catalog, receipts, requests, this::repairUnseen);
+        this.rowCheck = new RowCheck(environment, mirror, requests, comparedRows, misses);
+        this.dueNanos = environment.nanoTime()
+                + Comparators.min(interval, CATALOG_INTERVAL).toNanos();
+        this.rowsDueNanos = environment.nanoTime() + interval.toNanos();
     }
 
     public void catalogChangedIn(int transaction) {
@@ -144,7 +146,7 @@ public final class SourceAuditor implements AutoCloseable {
     /** Called at the end of each transaction, once every table has been described. What it changes commits with that. */
     public void beforeCommit(long endOfCommit) {
         lostRows.beforeCommit();
-        if (round == null && System.nanoTime() - dueNanos >= 0) {
+        if (round == null && environment.nanoTime() - dueNanos >= 0) {
             start(endOfCommit);
         } else if (round != null && round.isDone()) {
             Optional<Round> result = round.join();
@@ -204,7 +206,7 @@ public final class SourceAuditor implements AutoCloseable {
 
     /** A failure here must not stop capture. */
     private Optional<Round> compare(MirrorCatalog.Stored tables, long position) {
-        long start = System.nanoTime();
+        long start = environment.nanoTime();
         long work = 0;
         try {
             Connections connected = connect();
@@ -212,8 +214,8 @@ public final class SourceAuditor implements AutoCloseable {
             tables.tables().forEach(table -> known.put(table.source().oid(), table));
             VisibleTransactions snapshot = VisibleTransactions.of(connected.link());
             List<Finding> findings = catalogCheck.next(connected.link(), known);
-            work = System.nanoTime() - start;
-            if (findings.stream().allMatch(it -> it.damage().isEmpty()) && System.nanoTime() - rowsDueNanos >= 0) {
+            work = environment.nanoTime() - start;
+            if (findings.stream().allMatch(it -> it.damage().isEmpty()) && environment.nanoTime() - rowsDueNanos >= 0) {
                 known.values().removeIf(table -> tables.isPending(table) || table.isPartial());
                 findings = Stream.concat(findings.stream(), compareRows(connected, known, position).stream())
                         .toList();
@@ -233,18 +235,18 @@ public final class SourceAuditor implements AutoCloseable {
     }
 
     private List<Finding> compareRows(Connections connected, NavigableMap<Long, MirroredTable> tables, long position) {
-        long start = System.nanoTime();
+        long start = environment.nanoTime();
         try {
             return rowCheck.next(connected.link(), connected.session(), tables, position);
         } finally {
-            rowsDueNanos = after(interval, System.nanoTime() - start - rowCheck.waitedNanos());
+            rowsDueNanos = after(interval, environment.nanoTime() - start - rowCheck.waitedNanos());
         }
     }
 
     /** An interval under a second asks for more than the usual share of the time. */
     private long after(Duration pause, long workNanos) {
         double share = Math.min(1, (double) interval.toNanos() / CATALOG_INTERVAL.toNanos());
-        return System.nanoTime() + Math.max(pause.toNanos(), (long) (share * REST_PER_WORK * workNanos));
+        return environment.nanoTime() + Math.max(pause.toNanos(), (long) (share * REST_PER_WORK * workNanos));
     }
 
     private Connections connect() {

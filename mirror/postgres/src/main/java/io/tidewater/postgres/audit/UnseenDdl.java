@@ -48,6 +48,7 @@ final class UnseenDdl {
     private static final long VIEWS = 3;
     private static final long REGCLASS = 2205;
 
+    private final Environment environment;
     private final MirrorCatalog catalog;
     private final Receipts receipts;
     private final Copier.Requests requests;
@@ -63,13 +64,16 @@ final class UnseenDdl {
     private long lookedThrough;
     private long leastWorkNanos = Duration.ofMillis(1).toNanos();
     private long judgedNotice;
-    private long restedNanos = System.nanoTime();
+    private long restedNanos;
 
     UnseenDdl(
+            Environment environment,
             MirrorCatalog catalog,
             Receipts receipts,
             Copier.Requests requests,
             BiConsumer<MirroredTable, String> onDamage) {
+        this.environment = environment;
+        this.restedNanos = environment.nanoTime();
         this.catalog = catalog;
         this.receipts = receipts;
         this.requests = requests;
@@ -102,16 +106,16 @@ final class UnseenDdl {
 
     /** The oids of the tables that may have changed since the last look. */
     private Set<Long> look(long endOfCommit) {
-        Environment.SYSTEM.sleep(Duration.ofNanos(Math.max(0, restedNanos - System.nanoTime())));
+        environment.sleep(Duration.ofNanos(Math.max(0, restedNanos - environment.nanoTime())));
         SourceConnection link = receipts.link();
         lookedThrough = SlotState.endOfLog(link);
-        long start = System.nanoTime();
+        long start = environment.nanoTime();
         Map.Entry<Long, String> seen = link.one(
                 "SELECT sum(version), pg_current_snapshot()::text FROM @mirror@.versions()",
                 row -> Map.entry(row.getLong(1), row.getString(2)));
         String snapshotBefore = snapshot;
         snapshot = seen.getValue();
-        long end = System.nanoTime();
+        long end = environment.nanoTime();
         // Waiting for a processor or the network is no work for the source, and must not be waited for again.
         leastWorkNanos = Math.min(end - start, leastWorkNanos + leastWorkNanos / 8 + 1);
         restedNanos = end + Math.max(LEAST_REST.toNanos(), REST_PER_WORK * leastWorkNanos);

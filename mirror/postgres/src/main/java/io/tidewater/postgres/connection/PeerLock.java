@@ -1,7 +1,5 @@
 package io.tidewater.postgres.connection;
 
-import java.util.concurrent.ThreadLocalRandom;
-
 /**
  * A lock among the sessions of Tidewater's role. Any role may take any advisory lock, so no single key can be that. A
  * session locks a random key of a range, and holds this lock if it then sees no peer with a key of that range. Of two
@@ -14,7 +12,7 @@ public final class PeerLock {
 
     /** It lasts until {@link #release}, or the end of the session. */
     public static boolean tryTake(SourceConnection link) {
-        long key = ThreadLocalRandom.current().nextLong(KEYS);
+        long key = link.environment().random().nextLong(KEYS);
         if (isHeldByPeer(link) || !link.test("SELECT pg_try_advisory_lock(hashtextextended('@mirror@', 0) # ?)", key)) {
             return false;
         }

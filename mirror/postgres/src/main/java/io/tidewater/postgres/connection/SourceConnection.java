@@ -2,6 +2,7 @@ package io.tidewater.postgres.connection;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tidewater.base.Environment;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -25,12 +26,18 @@ public final class SourceConnection implements AutoCloseable {
 
     private final Connection connection;
     private final String mirrorName;
+    private final Environment environment;
     private volatile boolean closed;
 
-    SourceConnection(Connection connection, String mirrorName) throws SQLException {
+    SourceConnection(Connection connection, String mirrorName, Environment environment) throws SQLException {
+        this.environment = environment;
         DriverSocket.probeWhenSilent(connection);
         this.connection = connection;
         this.mirrorName = mirrorName;
+    }
+
+    public Environment environment() {
+        return environment;
     }
 
     /** Runs statements that may hold users' names, exactly as they are. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.postgres.install.Ownership;
@@ -22,8 +23,10 @@ import org.postgresql.util.PSQLState;
  * @param name of this mirror's schema, publication and replication slot there
  * @param messagePrefix of notices. A database keeps the one that it was installed with, though the cluster's key changes.
  * @param server the only one that connections may reach, if they must all see one history
+ * @param environment the clock and threads of everything that works on it
  */
-public record SourceDatabase(SourceUrl url, String name, String messagePrefix, Optional<Server> server) {
+public record SourceDatabase(
+        SourceUrl url, String name, String messagePrefix, Optional<Server> server, Environment environment) {
     /** Every connection prints values alike, so that copy, stream and verify agree. */
     private static final String SESSION = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
@@ -39,23 +42,26 @@ public record SourceDatabase(SourceUrl url, String name, String messagePrefix, O
 
     private static final String LOGIN_SECONDS = "10";
 
-    SourceDatabase(SourceUrl url, String name, String messagePrefix) {
-        this(url, name, messagePrefix, Optional.empty());
+    /** For a command, which runs on the real clock. */
+    public static SourceDatabase of(ClusterConfig config) {
+        return of(config, Environment.SYSTEM);
     }
 
-    public static SourceDatabase of(ClusterConfig config) {
+    public static SourceDatabase of(ClusterConfig config, Environment environment) {
         String secret = Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
                 .hashString("postgres messages", UTF_8)
                 .toString();
         return new SourceDatabase(
                 SourceUrl.parse(config.get(Settings.SOURCE_URL)),
                 "tidewater_" + config.id().toString().replace("-", "").substring(0, 12),
-                "tidewater_" + secret.substring(0, 24));
+                "tidewater_" + secret.substring(0, 24),
+                Optional.empty(),
+                environment);
     }
 
     /** Its connections fail once that server has restarted, or its address leads to another. */
     public SourceDatabase on(Server primary) {
-        return new SourceDatabase(url, name, messagePrefix, Optional.of(primary));
+        return new SourceDatabase(url, name, messagePrefix, Optional.of(primary), environment);
     }
 
     /** With the prefix that the installed functions write. */
@@ -64,15 +70,17 @@ public record SourceDatabase(SourceUrl url, String name, String messagePrefix, O
                 url,
                 name,
                 link.one("SELECT coalesce(@mirror@.message_prefix(), ?)", row -> row.getString(1), messagePrefix),
-                server);
+                server,
+                environment);
     }
 
     SourceDatabase only(String host) {
-        return new SourceDatabase(url.only(host), name, messagePrefix);
+        return new SourceDatabase(url.only(host), name, messagePrefix, Optional.empty(), environment);
     }
 
     public Optional<SourceDatabase> standby() {
-        return url.standby().map(standby -> new SourceDatabase(standby, name, messagePrefix));
+        return url.standby()
+                .map(standby -> new SourceDatabase(standby, name, messagePrefix, Optional.empty(), environment));
     }
 
     public SourceConnection connect() {
@@ -115,7 +123,8 @@ public record SourceDatabase(SourceUrl url, String name, String messagePrefix, O
         properties.setProperty("socketTimeout", loginSeconds());
         SourceUrl address = server.map(it -> url.only(it.host())).orElse(url);
         try {
-            var link = new SourceConnection(DriverManager.getConnection(address.jdbcUrl(), properties), name);
+            var link =
+                    new SourceConnection(DriverManager.getConnection(address.jdbcUrl(), properties), name, environment);
             try {
                 link.run(settings);
                 server.ifPresent(expected -> requireRun(link, expected));

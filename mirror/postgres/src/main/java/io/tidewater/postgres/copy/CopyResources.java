@@ -1,6 +1,7 @@
 package io.tidewater.postgres.copy;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.postgres.connection.SourceDatabase;
@@ -17,6 +18,7 @@ final class CopyResources implements AutoCloseable {
     private static final int PIECES_PER_SECOND = 4;
     private static final int ROWS_PER_PAGE = 200;
 
+    final Environment environment;
     final MirrorWriter mirrorWriter;
     final Copier.Requests requests;
     final Surveyor surveyor;
@@ -40,6 +42,7 @@ final class CopyResources implements AutoCloseable {
             Copier.Requests requests,
             LongAdder copiedRows) {
         long rate = context.get(Settings.SOURCE_COPY_RATE);
+        this.environment = context.environment();
         this.copiedRows = copiedRows;
         this.mirrorWriter = mirrorWriter;
         this.requests = requests;

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.copy;
 
-import io.tidewater.base.Environment;
 import io.tidewater.postgres.read.MirrorRows;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
@@ -97,7 +96,7 @@ final class KeyedCopy extends TableCopy {
         copy.earlierHorizon = OptionalLong.of(progress.horizon());
         copy.since = progress.since();
         copy.owesUnknownRows = progress.owesRows();
-        copy.loading = CompletableFuture.runAsync(() -> copy.load(table, mirror), Environment.SYSTEM.io());
+        copy.loading = CompletableFuture.runAsync(() -> copy.load(table, mirror), workshop.environment.io());
         return copy;
     }
 
@@ -125,7 +124,7 @@ final class KeyedCopy extends TableCopy {
                 })
                 .getFirst()
                 .open();
-        Environment.SYSTEM.inParallel(Collections.nCopies(workshop.workers, pass), _ -> {
+        workshop.environment.inParallel(Collections.nCopies(workshop.workers, pass), _ -> {
             GivenKeys.Recorder recorder = given.new Recorder(GivenKeys.EARLIER);
             var rowKey = new RowKey(columns, table.keyColumnIds());
             MirrorRows.forEach(pass.cursor(), row -> recorder.add(rowKey.of(row.buffer(), 0)));

@@ -65,7 +65,7 @@ final class PageSweep implements AutoCloseable {
     private @Nullable Iterator<PageRange> ranges;
     private long pages;
     private long pagesLeft;
-    private long renewedNanos = System.nanoTime();
+    private long renewedNanos;
     private boolean closed;
 
     /** @param oneSnapshot whether all pieces are read at the survey's snapshot, which then lasts as long */
@@ -83,6 +83,7 @@ final class PageSweep implements AutoCloseable {
             boolean oneSnapshot) {
         this.only = only;
         this.workshop = workshop;
+        this.renewedNanos = workshop.environment.nanoTime();
         this.table = table;
         this.start = start;
         this.pagesPerPiece = pagesPerPiece;
@@ -96,8 +97,8 @@ final class PageSweep implements AutoCloseable {
             return Optional.empty();
         }
         Surveyor.Survey found = resultOf(survey);
-        if (!closed && System.nanoTime() - renewedNanos > RENEWAL_INTERVAL.toNanos()) {
-            renewedNanos = System.nanoTime();
+        if (!closed && workshop.environment.nanoTime() - renewedNanos > RENEWAL_INTERVAL.toNanos()) {
+            renewedNanos = workshop.environment.nanoTime();
             found.shared().ifPresent(workshop.surveyor::renew); // So a capture that stands still lets go of it.
         }
         if (ranges == null) {

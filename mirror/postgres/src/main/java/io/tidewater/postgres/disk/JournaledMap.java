@@ -2,6 +2,7 @@ package io.tidewater.postgres.disk;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -46,6 +47,7 @@ public final class JournaledMap implements AutoCloseable {
         void addTo(WriteBatch batch) throws RocksDBException;
     }
 
+    private final Environment environment;
     private final LocalStore store;
     private final Tally tally = new Tally(TALLY);
     private final long run;
@@ -53,10 +55,12 @@ public final class JournaledMap implements AutoCloseable {
     private volatile boolean inUse;
     private long position;
     private long changes;
-    private long trimmedNanos = System.nanoTime();
+    private long trimmedNanos;
 
     /** @param published the commit to go back to; empty if the mirror starts over */
-    public JournaledMap(Path folder, long run, Optional<Point> published) {
+    public JournaledMap(Environment environment, Path folder, long run, Optional<Point> published) {
+        this.environment = environment;
+        this.trimmedNanos = environment.nanoTime();
         this.store = LocalStore.lasting(folder);
         this.run = run;
         this.start = published;
@@ -193,8 +197,8 @@ public final class JournaledMap implements AutoCloseable {
 
     /** Any thread may call it. */
     public synchronized void published(Point point) {
-        if (inUse && point.run() == run && System.nanoTime() - trimmedNanos > TRIM_INTERVAL.toNanos()) {
-            trimmedNanos = System.nanoTime();
+        if (inUse && point.run() == run && environment.nanoTime() - trimmedNanos > TRIM_INTERVAL.toNanos()) {
+            trimmedNanos = environment.nanoTime();
             deleteRange(journalKey(0, 0), journalKey(point.position(), 0));
         }
     }

@@ -23,7 +23,7 @@ public final class FactWriter {
 
     /** @param published the attributes that the mirror has already */
     public FactWriter(SourceUrl url, SourceConnections links, Attributes published) {
-        views = new ViewWatch(published);
+        views = new ViewWatch(links.database().environment(), published);
         names = new WriterLists(PolledFact.names(), SourceNames.NEW, published);
         routines = new WriterLists(PolledFact.routines(), SourceRoutine.NEW, published);
         facts = List.of(

@@ -11,6 +11,7 @@ import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /** A fact whose query gives names and values, and may read a large catalog whole. So it rests between looks. */
@@ -20,7 +21,7 @@ final class PolledFact implements Fact {
     private final String topic;
     private final String query;
     private Attributes found = Attributes.NONE;
-    private long dueNanos = System.nanoTime();
+    private OptionalLong dueNanos = OptionalLong.empty();
 
     PolledFact(String topic, String query) {
         this.topic = topic;
@@ -137,7 +138,7 @@ final class PolledFact implements Fact {
 
     /** The next read looks afresh. */
     void hurry() {
-        dueNanos = System.nanoTime();
+        dueNanos = OptionalLong.empty();
     }
 
     @Override
@@ -147,11 +148,12 @@ final class PolledFact implements Fact {
 
     @Override
     public Attributes read(SourceConnection link) {
-        long start = System.nanoTime();
-        if (start - dueNanos >= 0) {
+        long start = link.environment().nanoTime();
+        if (start - dueNanos.orElse(start) >= 0) {
             found = Attributes.of(link.query(query, row -> Map.entry(row.getString(1), row.getString(2))).stream()
                     .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-            dueNanos = start + REST_PER_WORK * (System.nanoTime() - start);
+            dueNanos =
+                    OptionalLong.of(start + REST_PER_WORK * (link.environment().nanoTime() - start));
         }
         return found;
     }

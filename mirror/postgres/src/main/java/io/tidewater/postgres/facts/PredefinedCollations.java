@@ -33,15 +33,18 @@ final class PredefinedCollations implements Fact {
     /** Each announcement repeats all that is known, so there is one only when that has grown this many times. */
     private static final int GROWTH = 3;
 
+    private final Environment environment;
     private final SourceConnections links;
     private Attributes attributes;
     private @Nullable CollationExaminer examiner;
     private List<Listed> listed = List.of();
     private int done;
     private int described;
-    private long restingUntil = Environment.SYSTEM.nanoTime();
+    private long restingUntil;
 
     PredefinedCollations(SourceConnections links, Attributes database) {
+        this.environment = links.database().environment();
+        this.restingUntil = environment.nanoTime();
         this.links = links;
         this.attributes = database.topic(topic());
     }
@@ -53,7 +56,7 @@ final class PredefinedCollations implements Fact {
 
     @Override
     public Attributes read(SourceConnection link) {
-        if ((examiner != null && done == listed.size()) || Environment.SYSTEM.nanoTime() - restingUntil < 0) {
+        if ((examiner != null && done == listed.size()) || environment.nanoTime() - restingUntil < 0) {
             return attributes;
         }
         // A backend keeps every locale that it has opened, so this work has connections of its own.
@@ -62,16 +65,14 @@ final class PredefinedCollations implements Fact {
                 examiner = new CollationExaminer(own, Repertoire.BRIEF, List.of(Aspect.ORDER, Aspect.CASE), attributes);
                 listed = CollationExaminer.list(own, own.query(IDS, row -> row.getLong(1)));
             }
-            long start = Environment.SYSTEM.nanoTime();
-            for (;
-                    done < listed.size() && (done < FIRST || Environment.SYSTEM.nanoTime() - start < WORK.toNanos());
-                    done++) {
+            long start = environment.nanoTime();
+            for (; done < listed.size() && (done < FIRST || environment.nanoTime() - start < WORK.toNanos()); done++) {
                 if (!examiner.knows(listed.get(done))) {
                     examiner.examine(own, listed.get(done));
                 }
             }
         }
-        restingUntil = Environment.SYSTEM.nanoTime() + REST.toNanos();
+        restingUntil = environment.nanoTime() + REST.toNanos();
         if (done == listed.size() || done > GROWTH * described) {
             described = done;
             attributes = examiner.describe(listed);

@@ -3,6 +3,7 @@ package io.tidewater.postgres.facts;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
@@ -41,6 +42,8 @@ final class ViewWatch {
             WHERE heading IS NOT NULL AND (? OR NOT (heading ->> 'permitted')::boolean OR (heading ->> 'column_privileges')::boolean)""";
 
     /** A value for each view that changes whenever its description may have. Reading them locks nothing. */
+    private final Environment environment;
+
     private final Fact versions = new PolledFact(SourceView.TOPIC, """
             WITH views AS MATERIALIZED (
               SELECT oid, xmin, relowner FROM pg_class WHERE CASE WHEN relkind = 'v' AND oid >= 16384 THEN @mirror@.mirrors_view(oid) END),
@@ -85,7 +88,8 @@ final class ViewWatch {
 
     private boolean hasBegun;
 
-    ViewWatch(Attributes published) {
+    ViewWatch(Environment environment, Attributes published) {
+        this.environment = environment;
         announced = new HashMap<>(
                 Maps.transformValues(published.topic(SourceView.TOPIC).values(), _ -> ""));
     }
@@ -118,7 +122,7 @@ final class ViewWatch {
                 .forEach(due::add);
         announceDue(link, now);
         lockWait = Optional.ofNullable(lockedSinceNanos.firstEntry())
-                .filter(since -> System.nanoTime() - since.getValue() > NOTABLE_WAIT.toNanos())
+                .filter(since -> environment.nanoTime() - since.getValue() > NOTABLE_WAIT.toNanos())
                 .map(since -> link.query("SELECT ?::oid::regclass::text", row -> row.getString(1), since.getKey())
                         .getFirst())
                 .map("the view %s or on what it reads"::formatted);
@@ -138,7 +142,7 @@ final class ViewWatch {
         if (!link.test("SELECT @mirror@.announce_view_unless_locked(?::oid)", oid)) {
             link.update(ANNOUNCE_HEADING, oid, !announced.containsKey(oid));
             due.addLast(oid);
-            lockedSinceNanos.putIfAbsent(oid, System.nanoTime());
+            lockedSinceNanos.putIfAbsent(oid, environment.nanoTime());
             return false;
         }
         due.remove(oid);

@@ -3,7 +3,6 @@ package io.tidewater.postgres.history;
 import static java.util.stream.Collectors.joining;
 
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
@@ -50,7 +49,7 @@ public final class Primaries {
         SourceDatabase database = SourceDatabase.of(config);
         Server server = choose(database, published(config, store), false);
         if (!UNTIL_FOLLOWED.poll(
-                Environment.SYSTEM,
+                database.environment(),
                 () -> {
                     Timelines now = published(config, store);
                     return now.equals(Timelines.UNKNOWN) || now.isOn(server);
@@ -138,13 +137,13 @@ public final class Primaries {
         List<CompletableFuture<Optional<Server>>> answers = database.url().eachHost().stream()
                 .map(host -> CompletableFuture.supplyAsync(
                         () -> Server.at(database, host).filter(server -> takesWrites(database, server)),
-                        Environment.SYSTEM.io()))
+                        database.environment().io()))
                 .toList();
         CompletableFuture<Boolean> all = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .handle((_, _) -> true);
-        while (!Environment.SYSTEM.await(all, POLL)) {
+        while (!database.environment().await(all, POLL)) {
             if (found(answers).stream().anyMatch(isExpected)) {
-                var _ = Environment.SYSTEM.await(all, GRACE);
+                var _ = database.environment().await(all, GRACE);
                 break;
             }
         }

@@ -22,6 +22,7 @@ public final class PrimaryWatch implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration NOTABLE_REFUSAL = Duration.ofSeconds(10);
 
+    private final Environment environment;
     private final SourceDatabase database;
     private final Server followed;
     private final Timelines lineage;
@@ -33,6 +34,7 @@ public final class PrimaryWatch implements AutoCloseable {
 
     /** @param onDoubt runs on any thread, once another server may be the primary */
     public PrimaryWatch(SourceDatabase database, Server followed, Timelines lineage, Consumer<ResumeRequest> onDoubt) {
+        this.environment = database.environment();
         this.database = database;
         this.followed = followed;
         this.lineage = lineage;
@@ -47,15 +49,15 @@ public final class PrimaryWatch implements AutoCloseable {
     }
 
     private void keepAsking(String host) {
-        long answeredNanos = System.nanoTime();
+        long answeredNanos = environment.nanoTime();
         try {
             while (true) {
-                Environment.SYSTEM.sleep(INTERVAL);
+                environment.sleep(INTERVAL);
                 try {
                     judge(host, Server.at(database, host));
-                    answeredNanos = System.nanoTime();
+                    answeredNanos = environment.nanoTime();
                 } catch (DatabaseException e) {
-                    noteSilence(host, Duration.ofNanos(System.nanoTime() - answeredNanos), e);
+                    noteSilence(host, Duration.ofNanos(environment.nanoTime() - answeredNanos), e);
                 }
             }
         } catch (ResumeRequest doubt) {

@@ -24,9 +24,9 @@ public final class SlotClaim {
     public static void requireOwnStore(SourceConnection link, ClusterConfig config, ObjectStore store) {
         // In the order opposite to that in which a first start makes them.
         boolean hasSlot = SlotState.find(link).isPresent();
-        if (Metalog.chain(store, Environment.SYSTEM, config.id()).head().isEmpty()
+        if (Metalog.chain(store, link.environment(), config.id()).head().isEmpty()
                 && hasSlot
-                && Retries.call(Environment.SYSTEM, () -> store.get(key(config)))
+                && Retries.call(link.environment(), () -> store.get(key(config)))
                         .isEmpty()) {
             throw new UserError(
                     link.named(
@@ -39,9 +39,9 @@ public final class SlotClaim {
      *
      * @param hasRun whether the database has a trace of this mirror
      */
-    public static boolean write(ClusterConfig config, ObjectStore store, boolean hasRun) {
-        Retries.createUnique(Environment.SYSTEM, store, key(config), new byte[] {hasRun ? SUCCESSOR : FIRST});
-        return Retries.call(Environment.SYSTEM, () -> store.get(key(config)))
+    public static boolean write(Environment environment, ClusterConfig config, ObjectStore store, boolean hasRun) {
+        Retries.createUnique(environment, store, key(config), new byte[] {hasRun ? SUCCESSOR : FIRST});
+        return Retries.call(environment, () -> store.get(key(config)))
                 .filter(claim -> Arrays.equals(claim, new byte[] {SUCCESSOR}))
                 .isPresent();
     }

@@ -31,12 +31,14 @@ public final class Standbys implements AutoCloseable {
 
     private record Wait(String standby, long sinceNanos) {}
 
+    private final Environment environment;
     private final SourceConnections links;
     private volatile @Nullable SourceConnection link;
     private volatile @Nullable Wait wait;
     private long safeThrough;
 
     public Standbys(SourceDatabase database) {
+        this.environment = database.environment();
         this.links = new SourceConnections(database);
     }
 
@@ -51,7 +53,7 @@ public final class Standbys implements AutoCloseable {
             return;
         }
         SourceConnection primary = requireNonNull(link);
-        long start = System.nanoTime();
+        long start = environment.nanoTime();
         try {
             // A commit of our own needs no right to read pg_stat_replication, and leaves quorums to PostgreSQL.
             while (primary.test("SELECT current_setting('synchronous_standby_names') <> ''")) {
@@ -64,7 +66,7 @@ public final class Standbys implements AutoCloseable {
                     !behind.isEmpty();
                     behind = slotsBehind(primary, place)) {
                 wait = new Wait("the standby of the slot " + behind.getFirst(), start);
-                Environment.SYSTEM.sleep(POLL);
+                environment.sleep(POLL);
             }
             // Only now is every commit up to the place visible, and with it any that disabled an event trigger.
             if (!Installation.isIntact(primary)) {
@@ -83,7 +85,7 @@ public final class Standbys implements AutoCloseable {
     /** A sentence on a wait that has lasted. Any thread may ask. */
     public Optional<String> problem() {
         return Optional.ofNullable(wait)
-                .filter(it -> System.nanoTime() - it.sinceNanos() > NOTABLE_WAIT.toNanos())
+                .filter(it -> environment.nanoTime() - it.sinceNanos() > NOTABLE_WAIT.toNanos())
                 .map(it -> "Capture is waiting for %s, which lacks the newest commits. A failover would lose them."
                         .formatted(it.standby()));
     }

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.history;
 
-import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.install.Installation;
 
@@ -56,7 +55,7 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
 
     /** Writes a word that no copy of this server has so far, and which only its standbys get. */
     public static String leaveProbe(SourceConnection link) {
-        String probe = Environment.SYSTEM.newId().toString();
+        String probe = link.environment().newId().toString();
         link.update("SELECT @mirror@.keep('probe', to_jsonb(?::text))", probe);
         return probe;
     }

@@ -28,6 +28,7 @@ public final class Witnesses implements AutoCloseable {
 
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
+    private final Environment environment;
     private final ClusterConfig config;
     private final ObjectStore store;
     private final HighestPosition highest;
@@ -37,6 +38,7 @@ public final class Witnesses implements AutoCloseable {
 
     /** @param highest is raised by an answer that is past the store's last position */
     public Witnesses(NodeContext context, ObjectStore store, HighestPosition highest) {
+        this.environment = context.environment();
         this.config = context.config();
         this.store = store;
         this.highest = highest;
@@ -52,13 +54,13 @@ public final class Witnesses implements AutoCloseable {
 
     /** A node that is down must not stop the mirror, so this gives up on it. It still counts when it answers. */
     public void await() {
-        var _ = Environment.SYSTEM.await(heard, PATIENCE);
+        var _ = environment.await(heard, PATIENCE);
     }
 
     private void askAll() {
         try {
             for (List<NodeSpec> silent = ask(nodes); !silent.isEmpty(); silent = ask(silent)) {
-                Environment.SYSTEM.sleep(INTERVAL);
+                environment.sleep(INTERVAL);
             }
             heard.complete(true);
         } catch (CancellationException _) {

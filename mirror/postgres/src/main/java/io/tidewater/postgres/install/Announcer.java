@@ -41,7 +41,7 @@ public final class Announcer {
         return Set.copyOf(locked.keySet());
     }
 
-    public void announce(Collection<Long> tables) throws InterruptedException {
+    public void announce(Collection<Long> tables) {
         List<Long> prepared = new ArrayList<>();
         for (long table : tables) {
             if (gotLocks(() -> prepare(link, table, false))) {
@@ -56,7 +56,7 @@ public final class Announcer {
     }
 
     /** Tries the table whose turn it is, if any has been set aside. */
-    public void retryOne() throws InterruptedException {
+    public void retryOne() {
         Map.Entry<Long, Step> next = locked.pollFirstEntry();
         if (next == null) {
             return;
@@ -81,7 +81,7 @@ public final class Announcer {
     }
 
     /** @param again only for a single table, so that no lock is held during the long wait */
-    private void describe(List<Long> tables, boolean again) throws InterruptedException {
+    private void describe(List<Long> tables, boolean again) {
         List<Long> leftOut = among(tables, false);
         if (gotLocks(() -> link.update(
                 "SELECT CASE WHEN ? THEN @mirror@.queue_for(id::oid) END, @mirror@.announce(id::oid) FROM unnest(?::bigint[]) id",
@@ -107,10 +107,10 @@ public final class Announcer {
     }
 
     /** Rests before any other table is tried, since the same transactions may be held up by the wait for that. */
-    private void setAside(long table, Step failed) throws InterruptedException {
+    private void setAside(long table, Step failed) {
         locked.put(table, failed);
         onWait.accept(name(link, table));
-        Thread.sleep(Installation.REST_AFTER_LOCK_WAIT);
+        link.environment().sleep(Installation.REST_AFTER_LOCK_WAIT);
     }
 
     static boolean gotLocks(Runnable attempt) {

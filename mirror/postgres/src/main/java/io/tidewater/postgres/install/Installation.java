@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.DatabaseException;
@@ -170,6 +169,7 @@ public final class Installation {
     /** One at a time, since a command and capture may both be at work. */
     private static void inTransaction(SourceConnection link, Runnable onWait, Runnable work) {
         untilLocked(
+                link,
                 () -> {
                     link.run("BEGIN");
                     try {
@@ -246,13 +246,14 @@ public final class Installation {
     /** Only once every table has been announced. Tables that are locked stay. */
     static void removeFormer(SourceConnection link, Consumer<String> onWait) {
         if (FormerInstallation.exists(link)) {
-            untilLocked(() -> link.run(link.named(script("upgrade-end"))), () -> onWait.accept(OWN_TABLES));
+            untilLocked(link, () -> link.run(link.named(script("upgrade-end"))), () -> onWait.accept(OWN_TABLES));
         }
     }
 
     private static void prepare(SourceConnection link, long table, Consumer<String> onWait) {
         var waited = new AtomicBoolean();
         untilLocked(
+                link,
                 () -> Announcer.prepare(link, table, waited.getAndSet(true)),
                 () -> onWait.accept(Announcer.name(link, table)));
     }
@@ -276,7 +277,7 @@ public final class Installation {
     public static boolean uninstall(SourceConnection link, Consumer<String> tell) {
         Dependents.requireNone(link);
         // A capture node that stands by would take over, and install much of it again.
-        if (!UNTIL_CAPTURE_HAS_GONE.poll(Environment.SYSTEM, () -> PeerLock.tryTake(link), Boolean::booleanValue)) {
+        if (!UNTIL_CAPTURE_HAS_GONE.poll(link.environment(), () -> PeerLock.tryTake(link), Boolean::booleanValue)) {
             throw new UserError(
                     "A capture node that this command cannot stop still runs. Stop it on its host, and try again.");
         }
@@ -316,10 +317,10 @@ public final class Installation {
         return true;
     }
 
-    private static void untilLocked(Runnable attempt, Runnable onWait) {
+    private static void untilLocked(SourceConnection link, Runnable attempt, Runnable onWait) {
         RetryPolicy.every(REST_AFTER_LOCK_WAIT)
                 .call(
-                        Environment.SYSTEM,
+                        link.environment(),
                         () -> {
                             attempt.run();
                             return true;

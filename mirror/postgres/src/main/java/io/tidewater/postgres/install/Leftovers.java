@@ -20,7 +20,7 @@ public final class Leftovers {
      *
      * @param link the announcer's, which waits only briefly for locks
      */
-    public static void remove(SourceConnection link, Announcer announcer) throws InterruptedException {
+    public static void remove(SourceConnection link, Announcer announcer) {
         Installation.removeFormer(link, _ -> {});
         for (long table : withSpareIdentity(link)) {
             if (!Announcer.gotLocks(() -> link.update("SELECT @mirror@.give_back_identity(?::oid)", table))) {

@@ -1,7 +1,6 @@
 package io.tidewater.postgres.install;
 
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.slot.SlotState;
 import java.time.Duration;
@@ -28,10 +27,11 @@ public record LogBound(
         if (!Installation.has(link, "log_room")) {
             return Optional.empty();
         }
-        long start = System.nanoTime();
+        long start = link.environment().nanoTime();
         long before = SlotState.endOfLog(link);
-        Environment.SYSTEM.sleep(SAMPLE);
-        double rate = (SlotState.endOfLog(link) - before) * 1e9 / (System.nanoTime() - start);
+        link.environment().sleep(SAMPLE);
+        double rate =
+                (SlotState.endOfLog(link) - before) * 1e9 / (link.environment().nanoTime() - start);
         return link
                 .query(
                         """

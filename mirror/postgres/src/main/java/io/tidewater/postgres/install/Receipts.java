@@ -45,6 +45,7 @@ public final class Receipts implements AutoCloseable {
 
     private record OfTransaction(int id, Verdict withoutReceipt, Set<Long> places) {}
 
+    private final Environment environment;
     private final SourceConnections links;
 
     /** By a notice's place, one in the log by which its transaction had ended. Zero once the stream has brought it. */
@@ -58,6 +59,7 @@ public final class Receipts implements AutoCloseable {
     private volatile @Nullable Long waitingSinceNanos;
 
     public Receipts(SourceDatabase database) {
+        this.environment = database.environment();
         links = new SourceConnections(database);
     }
 
@@ -180,9 +182,9 @@ public final class Receipts implements AutoCloseable {
     /** Judges the message at this place in the log. Its transaction must have committed. */
     public Verdict judge(int transaction, long place) {
         if (last == null || last.id() != transaction) {
-            waitingSinceNanos = System.nanoTime();
+            waitingSinceNanos = environment.nanoTime();
             last = UNTIL_VISIBLE
-                    .poll(Environment.SYSTEM, () -> read(transaction), found -> !found.isEmpty())
+                    .poll(environment, () -> read(transaction), found -> !found.isEmpty())
                     .getFirst();
             waitingSinceNanos = null;
         }
@@ -206,7 +208,7 @@ public final class Receipts implements AutoCloseable {
 
     public Optional<String> problem() {
         return Optional.ofNullable(waitingSinceNanos)
-                .filter(since -> System.nanoTime() - since > NOTABLE_WAIT.toNanos())
+                .filter(since -> environment.nanoTime() - since > NOTABLE_WAIT.toNanos())
                 .map(_ -> "Waiting for a schema change whose commit waits for a synchronous standby.");
     }
 

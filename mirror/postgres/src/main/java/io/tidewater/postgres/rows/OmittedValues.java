@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -46,6 +47,7 @@ public final class OmittedValues implements AutoCloseable {
     /** A snapshot's files are removed some time after they are replaced. */
     private static final Duration SNAPSHOT_LIFE = Duration.ofMinutes(1);
 
+    private final Environment environment;
     private final Set<Long> trackedOids;
     private final RecentValues recent;
     private final Supplier<Snapshot> newestMirror;
@@ -64,7 +66,12 @@ public final class OmittedValues implements AutoCloseable {
      * @param newestMirror with the rows that copies have brought so far
      */
     public OmittedValues(
-            Set<Long> trackedOids, RecentValues recent, Supplier<Snapshot> newestMirror, LongAdder lookups) {
+            Environment environment,
+            Set<Long> trackedOids,
+            RecentValues recent,
+            Supplier<Snapshot> newestMirror,
+            LongAdder lookups) {
+        this.environment = environment;
         this.trackedOids = trackedOids;
         this.recent = recent;
         this.newestMirror = newestMirror;
@@ -204,9 +211,9 @@ public final class OmittedValues implements AutoCloseable {
     private Snapshot currentMirror() {
         if (mirror == null
                 || mirror.position().value() < recent.completeAfter()
-                || System.nanoTime() - mirrorNanos > SNAPSHOT_LIFE.toNanos()) {
+                || environment.nanoTime() - mirrorNanos > SNAPSHOT_LIFE.toNanos()) {
             mirror = newestMirror.get();
-            mirrorNanos = System.nanoTime();
+            mirrorNanos = environment.nanoTime();
         }
         return mirror;
     }

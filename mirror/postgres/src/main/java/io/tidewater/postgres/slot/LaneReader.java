@@ -60,6 +60,7 @@ final class LaneReader implements AutoCloseable {
     /** @param stretchBytes their usual size, which is also the backlog that is worth a catch-up */
     record Options(int lanes, boolean binary, long stretchBytes) {}
 
+    private final Environment environment;
     private final SourceDatabase database;
     private final Options options;
     private final Intake intake;
@@ -75,7 +76,7 @@ final class LaneReader implements AutoCloseable {
     private volatile long reread;
     private volatile boolean busy;
     private volatile boolean hasStalled;
-    private long windowNanos = System.nanoTime();
+    private long windowNanos;
     private long windowMessages;
 
     /** The end of the last stretch that was transferred whole. */
@@ -88,6 +89,8 @@ final class LaneReader implements AutoCloseable {
             MessageQueue queue,
             LongSupplier confirmed,
             LongAdder standbyStretches) {
+        this.environment = database.environment();
+        this.windowNanos = environment.nanoTime();
         this.database = database;
         this.options = options;
         this.intake = intake;
@@ -192,7 +195,7 @@ final class LaneReader implements AutoCloseable {
     /** It turns busy as soon as a window has its messages, and calm only at the end of one that has not. */
     private void count(long messages) {
         windowMessages += messages;
-        long elapsed = System.nanoTime() - windowNanos;
+        long elapsed = environment.nanoTime() - windowNanos;
         boolean isFast =
                 windowMessages * 1e9 > BUSY_MESSAGES_PER_SECOND * (double) Math.max(elapsed, RATE_WINDOW.toNanos());
         if (isFast || elapsed > RATE_WINDOW.toNanos()) {
@@ -210,7 +213,7 @@ final class LaneReader implements AutoCloseable {
         private final RestartPoints restartPoints;
         private long next;
         private boolean owed;
-        private long cutNanos = System.nanoTime() - PACE.toNanos();
+        private long cutNanos = environment.nanoTime() - PACE.toNanos();
 
         Planner(Lanes lanes, Optional<StandbyLanes> standby, SourceConnection primary, long from, boolean owed) {
             this.lanes = lanes;
@@ -227,9 +230,9 @@ final class LaneReader implements AutoCloseable {
                 TemporarySlot lane = lanes.awaitIdle();
                 long endOnPrimary = SlotState.endOfLog(primary);
                 if (endOnPrimary - next <= usual) {
-                    Environment.SYSTEM.sleep(
-                            Comparators.max(Duration.ZERO, PACE.minusNanos(System.nanoTime() - cutNanos)));
-                    cutNanos = System.nanoTime();
+                    environment.sleep(
+                            Comparators.max(Duration.ZERO, PACE.minusNanos(environment.nanoTime() - cutNanos)));
+                    cutNanos = environment.nanoTime();
                     // Beside a long transaction only the stream reads nothing twice.
                     long leftToStream = reread > GROWTH * usual ? usual / 2 : busy ? -1 : usual / 16;
                     if (!owed && endOnPrimary - next <= leftToStream && lanes.areIdleBut(1)) {
@@ -246,7 +249,7 @@ final class LaneReader implements AutoCloseable {
                 long size = sizeFor(end - next);
                 if (size == 0) {
                     lanes.release(lane);
-                    Environment.SYSTEM.sleep(POLL);
+                    environment.sleep(POLL);
                     continue;
                 }
                 stretches.accept(lanes.decode(lane, next, next + size));
@@ -272,7 +275,7 @@ final class LaneReader implements AutoCloseable {
     /** Moves the mirror's own slot, which nobody else reads meanwhile, and ends a reading that has stalled. */
     private void keepAdvancing(String history) {
         while (true) {
-            Environment.SYSTEM.sleep(ADVANCE_INTERVAL);
+            environment.sleep(ADVANCE_INTERVAL);
             long place = confirmed.getAsLong();
             try (SourceConnection replication = links.connectForReplication(Map.of())) {
                 if (!history.equals(Lanes.historyOf(replication))) {

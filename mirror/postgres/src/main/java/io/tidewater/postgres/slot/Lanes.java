@@ -2,7 +2,6 @@ package io.tidewater.postgres.slot;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.CopyStream;
@@ -84,7 +83,7 @@ final class Lanes implements AutoCloseable {
             // Making the slot has waited for the primary's log, so this rarely waits any longer.
             if (descent != null
                     && !UNTIL_REPLAYED.poll(
-                            Environment.SYSTEM,
+                            server.environment(),
                             () -> Trace.hasProbe(replication, descent.probe()),
                             Boolean::booleanValue)) {
                 throw new UserError("It does not get what the primary writes.");

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.slot;
 
+import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.CopyStream;
 import io.tidewater.postgres.connection.DatabaseException;
@@ -19,13 +20,16 @@ final class LiveStream {
 
     private static final Duration FEEDBACK_INTERVAL = Duration.ofMillis(500);
 
+    private final Environment environment;
     private final CopyDual copy;
     private final CopyStream in;
     private final LongSupplier confirmed;
-    private long feedbackNanos = System.nanoTime();
+    private long feedbackNanos;
 
     LiveStream(SourceConnection replication, long from, boolean binary, boolean streaming, LongSupplier confirmed)
             throws SQLException {
+        this.environment = replication.environment();
+        this.feedbackNanos = environment.nanoTime();
         this.confirmed = confirmed;
         // Commits wait behind a block, and a block is what PostgreSQL gathers in this much memory.
         replication.run("""
@@ -72,7 +76,7 @@ final class LiveStream {
             BooleanSupplier hasFallenBehind)
             throws SQLException, InterruptedException {
         MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
-        long askedNanos = System.nanoTime();
+        long askedNanos = environment.nanoTime();
         CopyStream.Progress skipping = () -> {
             watch.heard();
             if (isDue(feedbackNanos)) {
@@ -92,7 +96,7 @@ final class LiveStream {
                 sendFeedback();
             }
             if (!keepalive && isDue(askedNanos)) {
-                askedNanos = System.nanoTime();
+                askedNanos = environment.nanoTime();
                 if (hasFallenBehind.getAsBoolean()) {
                     return;
                 }
@@ -101,12 +105,12 @@ final class LiveStream {
         throw new UserError("PostgreSQL ended the replication stream.");
     }
 
-    private static boolean isDue(long lastNanos) {
-        return System.nanoTime() - lastNanos >= FEEDBACK_INTERVAL.toNanos();
+    private boolean isDue(long lastNanos) {
+        return environment.nanoTime() - lastNanos >= FEEDBACK_INTERVAL.toNanos();
     }
 
     private void sendFeedback() throws SQLException {
-        feedbackNanos = System.nanoTime();
+        feedbackNanos = environment.nanoTime();
         confirm(copy, confirmed.getAsLong());
     }
 

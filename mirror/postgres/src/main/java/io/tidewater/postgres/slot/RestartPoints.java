@@ -19,12 +19,15 @@ public final class RestartPoints {
     /** A failure leaves a line in the server's log, and means that a long transaction holds every restart point back. */
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
 
+    private final Environment environment;
     private final SourceConnection link;
     private final boolean hasFunction;
     private long marked;
-    private long restingUntilNanos = System.nanoTime();
+    private long restingUntilNanos;
 
     public RestartPoints(SourceConnection link) {
+        this.environment = link.environment();
+        this.restingUntilNanos = environment.nanoTime();
         this.link = link;
         this.hasFunction = link.test(
                 "SELECT coalesce(has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE'), false)");
@@ -49,11 +52,11 @@ public final class RestartPoints {
             link.run("SELECT pg_log_standby_snapshot()");
             long later = link.number("SELECT pg_current_xact_id()::text::bigint");
             var _ = UNTIL_ENDED.poll(
-                    Environment.SYSTEM,
+                    environment,
                     () -> link.number("SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint"),
                     oldest -> oldest >= later);
             link.run("SELECT pg_log_standby_snapshot()");
-        } else if (System.nanoTime() - restingUntilNanos >= 0 && SlotState.free(link) > 1) {
+        } else if (environment.nanoTime() - restingUntilNanos >= 0 && SlotState.free(link) > 1) {
             createBriefSlot();
         }
     }
@@ -70,7 +73,7 @@ public final class RestartPoints {
             if (!e.isLockFailure() && !e.isOutOfSlots()) {
                 throw e;
             }
-            restingUntilNanos = System.nanoTime() + REST_AFTER_FAILURE.toNanos();
+            restingUntilNanos = environment.nanoTime() + REST_AFTER_FAILURE.toNanos();
         }
     }
 }

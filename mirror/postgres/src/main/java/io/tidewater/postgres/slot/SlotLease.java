@@ -1,6 +1,5 @@
 package io.tidewater.postgres.slot;
 
-import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.PeerLock;
@@ -50,7 +49,7 @@ public final class SlotLease implements AutoCloseable {
     private boolean lock() {
         // A holder that is frozen or cut off loses the lock.
         link.run("SET idle_session_timeout = '5s'; SET idle_in_transaction_session_timeout = '5s'");
-        if (!UNTIL_LOCKED.poll(Environment.SYSTEM, () -> PeerLock.tryTake(link), Boolean::booleanValue)) {
+        if (!UNTIL_LOCKED.poll(link.environment(), () -> PeerLock.tryTake(link), Boolean::booleanValue)) {
             return false;
         }
         // Its senders and their slots would outlast that by a minute.
@@ -76,7 +75,7 @@ public final class SlotLease implements AutoCloseable {
     private void keepRenewing() {
         try {
             for (boolean held = true; ; held = renew(held)) {
-                Environment.SYSTEM.sleep(RENEWAL_INTERVAL);
+                link.environment().sleep(RENEWAL_INTERVAL);
             }
         } catch (CancellationException | DatabaseException _) {
             // Closed or lost. A node that goes on reading is fenced by the metalog.

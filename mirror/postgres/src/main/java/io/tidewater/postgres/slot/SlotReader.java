@@ -61,6 +61,7 @@ public final class SlotReader implements AutoCloseable {
         }
     }
 
+    private final Environment environment;
     private final ClusterConfig config;
     private final SourceDatabase database;
     private final SourceConnections links;
@@ -75,7 +76,7 @@ public final class SlotReader implements AutoCloseable {
             Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
     private final long maxLanes;
     private long failuresInARow;
-    private long noCatchUpBeforeNanos = System.nanoTime();
+    private long noCatchUpBeforeNanos;
     private volatile long streamAfter;
     private volatile @Nullable LaneReader catchingUp;
     private final LongAdder stalls = new LongAdder();
@@ -86,6 +87,8 @@ public final class SlotReader implements AutoCloseable {
 
     /** Brings the commits that start at or after {@code from}. */
     public SlotReader(ClusterConfig config, SourceDatabase database, long from, boolean binary) {
+        this.environment = database.environment();
+        this.noCatchUpBeforeNanos = environment.nanoTime();
         this.config = config;
         this.database = database;
         this.links = new SourceConnections(database);
@@ -196,7 +199,7 @@ public final class SlotReader implements AutoCloseable {
             streamAfter = Math.max(queue.lastCommit() + 1, SlotState.endOfLog(control));
         } else if (failedDecodings < DECODING_ATTEMPTS) {
             LOG.warn("PostgreSQL cannot decode a commit, and is asked again. {}", failure.getMessage());
-            Environment.SYSTEM.sleep(DECODING_PAUSE);
+            environment.sleep(DECODING_PAUSE);
         } else {
             throw new Undecodable(failure);
         }
@@ -261,7 +264,7 @@ public final class SlotReader implements AutoCloseable {
         // A large transaction wrote most of its log before the last commit, so only its messages show its size.
         long unread = Math.max(backlog, queue.openMessages() * LOG_BYTES_PER_MESSAGE);
         return unread > catchUpBytes + STREAMED_WORTH * queue.streamedLead()
-                && System.nanoTime() - noCatchUpBeforeNanos >= 0
+                && environment.nanoTime() - noCatchUpBeforeNanos >= 0
                 && lanes(control) > 0
                 && (unread > backlog
                         || SlotState.find(control)
@@ -289,7 +292,7 @@ public final class SlotReader implements AutoCloseable {
                     "Reading the backlog in bulk failed, so it is streamed for {} s. {}",
                     pause.toSeconds(),
                     e.getMessage());
-            noCatchUpBeforeNanos = System.nanoTime() + pause.toNanos();
+            noCatchUpBeforeNanos = environment.nanoTime() + pause.toNanos();
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.slot;
 
-import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -43,7 +42,7 @@ public record SlotState(long confirmed, long restartPoint, boolean active, boole
     /** Gives a reader that has just gone a moment to let go of the slot. */
     public static Optional<SlotState> findUnused(SourceConnection link) {
         Optional<SlotState> slot = UNTIL_RELEASED.poll(
-                Environment.SYSTEM,
+                link.environment(),
                 () -> find(link),
                 found -> found.filter(SlotState::active).isEmpty());
         if (slot.filter(SlotState::active).isPresent()) {

@@ -24,6 +24,7 @@ final class StallWatch implements AutoCloseable {
         byte @Nullable [] message() throws SQLException;
     }
 
+    private final Environment environment;
     private final SourceConnection control;
     private final SourceConnection replication;
     private final long sender;
@@ -38,6 +39,7 @@ final class StallWatch implements AutoCloseable {
 
     /** Before the replication connection starts to stream. */
     StallWatch(SourceConnection control, SourceConnection replication, Duration patience) {
+        this.environment = control.environment();
         this.control = control;
         this.replication = replication;
         this.sender = replication.number("SELECT pg_backend_pid()");
@@ -65,17 +67,17 @@ final class StallWatch implements AutoCloseable {
     private void watch() {
         try {
             long seen = -1;
-            long since = System.nanoTime();
+            long since = environment.nanoTime();
             while (stall.isEmpty()) {
-                Environment.SYSTEM.sleep(POLL);
+                environment.sleep(POLL);
                 long now = reads.getOpaque();
                 if (now != seen || now % 2 == 0) {
                     seen = now;
-                    since = System.nanoTime();
-                } else if (System.nanoTime() - since > patience.toNanos()
+                    since = environment.nanoTime();
+                } else if (environment.nanoTime() - since > patience.toNanos()
                         && senderState().isPresent()) {
                     control.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
-                    Environment.SYSTEM.sleep(TICK_PATIENCE);
+                    environment.sleep(TICK_PATIENCE);
                     stall = senderState().filter(_ -> reads.getOpaque() == now);
                 }
             }

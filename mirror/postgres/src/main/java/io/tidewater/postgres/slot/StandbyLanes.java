@@ -26,13 +26,14 @@ final class StandbyLanes implements AutoCloseable {
     StandbyLanes(Optional<SourceDatabase> standby, Duration delay, Function<SourceDatabase, Lanes> open) {
         opener = Thread.ofVirtual()
                 .name("postgres-standby-lanes")
-                .start(() -> standby.ifPresent(server -> keepTrying(() -> open.apply(server), delay)));
+                .start(() ->
+                        standby.ifPresent(server -> keepTrying(server.environment(), () -> open.apply(server), delay)));
     }
 
-    private void keepTrying(Supplier<Lanes> open, Duration delay) {
+    private void keepTrying(Environment environment, Supplier<Lanes> open, Duration delay) {
         try {
             for (Duration pause = delay; ; pause = RETRY) {
-                Environment.SYSTEM.sleep(pause);
+                environment.sleep(pause);
                 try {
                     offer(open.get());
                     return;

@@ -2,8 +2,10 @@ package io.tidewater.postgres.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Environment;
 import io.tidewater.testkit.TestPostgres;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BareConnectionTest {
@@ -38,6 +40,6 @@ class BareConnectionTest {
     }
 
     private static SourceConnection connect(SourceUrl url) {
-        return new SourceDatabase(url, "mirror", "prefix").connect();
+        return new SourceDatabase(url, "mirror", "prefix", Optional.empty(), Environment.SYSTEM).connect();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
+import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +35,7 @@ class JournaledMapTest {
         Optional<JournaledMap.Point> published = Optional.empty();
         Map<Integer, Integer> atPublished = Map.of();
         for (long run = 1; run <= 12; run++) {
-            try (var map = new JournaledMap(folder, run, published)) {
+            try (var map = new JournaledMap(Environment.SYSTEM, folder, run, published)) {
                 map.recover();
                 assertThat(contents(map)).isEqualTo(atPublished);
                 Map<Integer, Integer> model = new HashMap<>(atPublished);
@@ -64,13 +65,14 @@ class JournaledMapTest {
     @ParameterizedTest
     @CsvSource({"7, 10", "1, 11"})
     void itStartsEmptyAtACommitThatItDidNotPass(long run, long position, @TempDir Path folder) {
-        try (var map = new JournaledMap(folder, 1, Optional.empty())) {
+        try (var map = new JournaledMap(Environment.SYSTEM, folder, 1, Optional.empty())) {
             map.recover();
             map.change(Ints.toByteArray(0), null, Ints.toByteArray(0));
             map.committed(10);
             map.publishing(new JournaledMap.Point(1, 10));
         }
-        try (var map = new JournaledMap(folder, 2, Optional.of(new JournaledMap.Point(run, position)))) {
+        try (var map =
+                new JournaledMap(Environment.SYSTEM, folder, 2, Optional.of(new JournaledMap.Point(run, position)))) {
             map.recover();
             assertThat(contents(map)).isEmpty();
         }
@@ -82,7 +84,7 @@ class JournaledMapTest {
         Path whole = folder.resolve("whole");
         Optional<JournaledMap.Point> published = Optional.empty();
         for (int run = 1; run <= 3; run++) {
-            try (var map = new JournaledMap(whole, run, published)) {
+            try (var map = new JournaledMap(Environment.SYSTEM, whole, run, published)) {
                 map.recover();
                 map.change(Ints.toByteArray(run), null, Ints.toByteArray(run));
                 map.committed(run);
@@ -100,7 +102,7 @@ class JournaledMapTest {
                 Files.copy(file, cut.resolve(file.getFileName()));
             }
             Files.write(cut.resolve(manifest), Arrays.copyOf(bytes, length));
-            try (var map = new JournaledMap(cut, 4, published)) {
+            try (var map = new JournaledMap(Environment.SYSTEM, cut, 4, published)) {
                 map.recover();
                 found.add(contents(map));
             } catch (UserError _) {
@@ -116,7 +118,7 @@ class JournaledMapTest {
         Path folder = Files.createDirectory(parent.resolve("map"));
         Files.writeString(folder.resolve("CURRENT"), "MANIFEST-000005\n");
 
-        try (var map = new JournaledMap(folder, 1, Optional.empty())) {
+        try (var map = new JournaledMap(Environment.SYSTEM, folder, 1, Optional.empty())) {
             assertThatThrownBy(map::recover).hasMessageContaining("MANIFEST-000005");
         }
 
