@@ -38,6 +38,11 @@ public interface Catalog {
         return Optional.empty();
     }
 
+    /** The setting {@code row_security}. If it is off, a statement fails where policies would apply. */
+    default boolean appliesPolicies() {
+        return true;
+    }
+
     /**
      * The present names of the columns of a table or view that the actor may not refer to.
      *

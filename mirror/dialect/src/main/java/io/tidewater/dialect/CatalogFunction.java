@@ -9,6 +9,11 @@ public sealed interface CatalogFunction {
     /** The hosted functions that do something besides giving a value. */
     Set<String> ACTING = Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
 
+    Set<String> CURRENT_USER = Set.of("current_user", "current_role", "user");
+
+    /** The hosted functions that tell who is asking. They mean what they do at the source, and need no read. */
+    Set<String> IDENTIFYING = Set.of("current_user", "current_role", "user", "session_user", "current_setting");
+
     List<SqlType> parameters();
 
     SqlType result();

@@ -1,5 +1,7 @@
 package io.tidewater.dialect;
 
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.util.List;
 
 /**
@@ -16,4 +18,10 @@ public record RowSecurity(Actor.Role role, List<Policy> policies) {
      */
     public record Policy(
             String name, boolean permissive, String condition, Relation.Bound table, List<Relation.Bound> inputs) {}
+
+    public static PgException refusal(String table, String policy, String reason) {
+        return new PgException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "table \"%s\" cannot be read here under its policy \"%s\": %s".formatted(table, policy, reason));
+    }
 }

@@ -45,6 +45,9 @@ public final class Analysis {
     final Functions functions;
     final QueryAnalyzer queries = new QueryAnalyzer(this);
     final ViewAnalyzer views = new ViewAnalyzer(this);
+    final Readers readers = new Readers();
+    final PolicyAnalyzer policies = new PolicyAnalyzer(this);
+    final ClosedColumns closed = new ClosedColumns();
     final Effects effects = new Effects();
     final TypeQuestions types = new TypeQuestions();
     private final Set<SqlType> columnTypes = new LinkedHashSet<>();

@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
@@ -17,6 +18,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -220,9 +222,14 @@ final class CallAnalyzer {
     /** A function that the server defines. */
     private Optional<Expr> defined(String name, List<Expr> arguments) {
         List<CatalogFunction> overloads = expressions.analysis.catalog.functions(name);
-        if (!overloads.isEmpty() && expressions.analysis.views.isInside()) {
-            // It would tell of the mirror's session or catalog, where the view's author meant the source's.
-            throw PgException.unsupported("calling " + name + " in a view");
+        if (CatalogFunction.CURRENT_USER.contains(name)
+                && expressions.analysis.readers.caller() instanceof Actor.Role owner) {
+            return Optional.of(new Expr.Constant(owner.name(), SqlType.of(Kind.NAME)));
+        } else if (!overloads.isEmpty()
+                && expressions.analysis.views.isInside()
+                && !CatalogFunction.IDENTIFYING.contains(name)) {
+            // It would tell of the mirror's session or catalog, where its author meant the source's.
+            throw PgException.unsupported("calling " + name + " in a view or a policy");
         }
         return overloads.stream()
                 .filter(function -> function.parameters().size() == arguments.size())

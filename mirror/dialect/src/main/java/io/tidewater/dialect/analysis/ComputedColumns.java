@@ -13,7 +13,9 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -50,6 +52,18 @@ final class ComputedColumns {
                 FromNamespace.of("", List.copyOf(columns.values())),
                 stored.order(),
                 stored.sequence());
+    }
+
+    /** All the columns, with each computed one as an expression over the stored ones. */
+    static List<NamedValue> inline(Analysis analysis, Relation.Table table, Input stored) {
+        Input all = add(analysis, table, stored);
+        Map<Expr, Expr> values = new HashMap<>();
+        if (all.plan() instanceof Plan.Select select) {
+            select.outputs().forEach(output -> values.put(output.slot(), output.value()));
+        }
+        return all.names().columns().stream()
+                .map(column -> column.with(values.getOrDefault(column.value(), column.value())))
+                .toList();
     }
 
     private static Expr value(Analysis analysis, Relation.Table table, Relation.Computed column, FromNamespace stored) {

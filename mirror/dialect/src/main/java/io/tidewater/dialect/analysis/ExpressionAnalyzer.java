@@ -131,7 +131,7 @@ final class ExpressionAnalyzer {
                                 ? analysis.parameters.refer(functions, parameter.index())
                                 : scope.arguments().get(parameter.index());
                     case Node.Name name -> {
-                        Expr column = scope.column(name).value();
+                        Expr column = analysis.closed.checked(scope.column(name).value());
                         if (scope.arguments() == null) {
                             analysis.excluded.check(name, scope.names());
                         }
@@ -210,9 +210,10 @@ final class ExpressionAnalyzer {
             if (qualifier.isEmpty() && scope.names().tables().isEmpty()) {
                 throw new PgException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
             }
-            return qualifier.isEmpty()
-                    ? scope.names().columns()
-                    : scope.table(qualifier).columns();
+            return analysis.closed.checked(
+                    qualifier.isEmpty()
+                            ? scope.names().columns()
+                            : scope.table(qualifier).columns());
         } else if (node instanceof Node.FieldOf(Node row, String field) && field.equals("*")) {
             return fields(row);
         }
@@ -301,7 +302,7 @@ final class ExpressionAnalyzer {
     }
 
     private Expr wholeRow(Node.Star star) {
-        return scope.table(star.qualifier()).row();
+        return analysis.closed.checked(scope.table(star.qualifier()).row());
     }
 
     private Expr field(Node.FieldOf field) {
@@ -335,8 +336,8 @@ final class ExpressionAnalyzer {
         return rows;
     }
 
-    private static Expr scalar(Rows rows) {
-        return Expr.Subquery.of(Expr.Subquery.Form.SCALAR, rows.project(rows.values()));
+    private Expr scalar(Rows rows) {
+        return analysis.policies.unwrapped(Expr.Subquery.of(Expr.Subquery.Form.SCALAR, rows.project(rows.values())));
     }
 
     private Expr arrayOf(Rows rows) {

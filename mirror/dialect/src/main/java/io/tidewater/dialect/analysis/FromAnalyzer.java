@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -100,7 +101,7 @@ final class FromAnalyzer {
         }
         String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
         Optional<Relation.Bound> bound = analysis.views.binding(source);
-        if (analysis.views.needsGrants()) {
+        if (analysis.readers.needsGrants()) {
             bound.ifPresentOrElse(
                     it -> analysis.catalog.requireGrant(
                             it.now().schema(), it.now().name()),
@@ -113,6 +114,7 @@ final class FromAnalyzer {
                         () -> new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + fullName + "\" does not exist")
                                 .at(source.offset()));
         analysis.views.noteRead(relation);
+        Set<String> closed = analysis.catalog.closedColumns(relation, analysis.readers.reader());
         List<Expr> key = new ArrayList<>();
         Input rows = switch (relation) {
             case Relation.View view ->
@@ -122,6 +124,7 @@ final class FromAnalyzer {
             case Relation.SourceView view -> analysis.views.rows(view, source.offset());
             case Relation.Table table -> scan(table, source, key);
         };
+        analysis.closed.add(relation, rows.names().columns(), closed);
         rows.names().columns().forEach(column -> analysis.learn(column.value().type()));
         List<NamedValue> columns = bound.map(
                         it -> analysis.views.columnsThen(it, rows.names().columns()))
@@ -176,14 +179,12 @@ final class FromAnalyzer {
         }
         Plan all = new Plan.Scan(table, slots);
         boolean empty = source.only() && analysis.catalog.isPartitioned(table);
-        return ComputedColumns.add(
-                analysis,
-                table,
-                new Input(
-                        empty ? filtered(all, List.of(Core.not(Core.TRUE))) : all,
-                        FromNamespace.of("", columns),
-                        List.of(),
-                        Sequence.ofTable(key)));
+        var stored = new Input(
+                empty ? filtered(all, List.of(Core.not(Core.TRUE))) : all,
+                FromNamespace.of("", columns),
+                List.of(),
+                Sequence.ofTable(key));
+        return ComputedColumns.add(analysis, table, analysis.policies.visible(table, stored, source.offset()));
     }
 
     private Input function(Source.Function source, Scope scope) {
@@ -391,7 +392,7 @@ final class FromAnalyzer {
             }
             NamedValue first = shared(left, name, "left");
             NamedValue second = shared(right, name, "right");
-            List<Expr> both = List.of(first.value(), second.value());
+            List<Expr> both = List.of(analysis.closed.checked(first.value()), analysis.closed.checked(second.value()));
             on.add(analysis.expressions(Scope.TOP).equalIn("USING", first.value(), second.value()));
             SqlType common = Coercion.common(functions, "JOIN/USING", both).plain();
             int modifier = first.modifier() == second.modifier()

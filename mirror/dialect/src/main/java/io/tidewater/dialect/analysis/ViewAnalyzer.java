@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -17,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Puts the queries of the source's views in place of their names, and notes which relations the reader needs a grant on. */
 final class ViewAnalyzer {
@@ -28,8 +31,14 @@ final class ViewAnalyzer {
 
     private final Analysis analysis;
 
-    /** The views whose queries are being analyzed, innermost first. */
-    private final Deque<Relation.SourceView> open = new ArrayDeque<>();
+    /** See {@link Readers#call}. */
+    private record Open(Relation.SourceView view, int call) {}
+
+    /** The views whose queries are being analyzed. */
+    private final Deque<Open> open = new ArrayDeque<>();
+
+    /** What each of the source's texts that are being analyzed may read, innermost first. */
+    private final Deque<List<Relation.Bound>> inputs = new ArrayDeque<>();
 
     private final Set<Relation> guarded = new LinkedHashSet<>();
 
@@ -43,33 +52,41 @@ final class ViewAnalyzer {
         return List.copyOf(guarded);
     }
 
+    /** Whether a text that the source has printed is being analyzed. */
     boolean isInside() {
-        return !open.isEmpty();
+        return !inputs.isEmpty();
+    }
+
+    /** Analyzes such a text. */
+    <T> T bound(String sql, List<Relation.Bound> readable, Supplier<T> part) {
+        Work.charge(BYTES_PER_CHARACTER * sql.length());
+        inputs.push(readable);
+        try {
+            return part.get();
+        } finally {
+            inputs.pop();
+        }
     }
 
     /** What a name in a view's query stands for. Empty outside views. */
     Optional<Relation.Bound> binding(Source.Table source) {
-        return Optional.ofNullable(open.peek())
-                .map(view -> view.inputs().stream()
+        return Optional.ofNullable(inputs.peek())
+                .map(readable -> readable.stream()
                         .filter(input ->
                                 input.then().equals(new Relation.Name(String.valueOf(source.schema()), source.name())))
                         .findFirst()
                         .orElseThrow(() -> PgException.unsupported("reading " + source.name() + " in a view")));
     }
 
-    /** A view reads with its owner's privileges, unless it asks for those of its reader. */
-    boolean needsGrants() {
-        return open.isEmpty() || open.peek().invoker();
-    }
-
     void noteRead(Relation relation) {
-        if (needsGrants()) {
+        if (analysis.readers.needsGrants()) {
             guarded.add(relation);
         }
     }
 
     Input rows(Relation.SourceView view, int offset) {
-        if (open.contains(view)) {
+        var opened = new Open(view, analysis.readers.call());
+        if (open.contains(opened)) {
             throw new PgException(
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "infinite recursion detected in rules for relation \"" + view.name() + "\"");
@@ -78,17 +95,23 @@ final class ViewAnalyzer {
                     SqlState.STATEMENT_TOO_COMPLEX,
                     "the query reads views more than %d times, counting those within views".formatted(MAX_EXPANSIONS));
         }
-        Work.charge(BYTES_PER_CHARACTER * view.sql().length());
-        open.push(view);
+        Supplier<Input> query = () -> bound(
+                view.sql(),
+                view.inputs(),
+                () -> analysis.queries
+                        .analyze(Parser.vettedQuery(view.sql()), Scope.TOP)
+                        .asInput(analysis.functions));
+        open.push(opened);
         try {
             Input rows = declared(
                     view,
-                    analysis.queries
-                            .analyze(Parser.vettedQuery(view.sql()), Scope.TOP)
-                            .asInput(analysis.functions));
+                    view.invoker()
+                            ? analysis.readers.readingAsCaller(query)
+                            : analysis.readers.readingAs(analysis.catalog.ownerOf(view), query));
             return view.barrier() ? fenced(rows).refolded(_ -> Folding.NEVER) : rows;
         } catch (PgException e) {
-            throw outside(e, view).at(offset);
+            throw outside(e, reason -> Relation.SourceView.refusal(view.name(), reason))
+                    .at(offset);
         } finally {
             open.pop();
         }
@@ -141,26 +164,21 @@ final class ViewAnalyzer {
         return rows.under(FromNamespace.of("", columns));
     }
 
-    /** No condition moves below an offset, so none can fail on a hidden row and quote it. */
     private Input fenced(Input rows) {
-        var offset = new Plan.Arrangement(
-                List.of(), rows.order(), Expr.nothing(SqlType.INT8), new Expr.Constant(0L, SqlType.INT8));
         return new Rows(
-                        Plan.Select.of(rows.plan(), List.of(), List.of()).arranged(offset),
+                        Plan.Select.of(rows.plan(), List.of(), List.of()).arranged(Barrier.inOrder(rows.order())),
                         rows.names().columns(),
                         rows.sequence())
                 .asInput(analysis.functions);
     }
 
     /** The source has accepted the query, so what looks like a mistake in it is a limit of the mirror. */
-    private static PgException outside(PgException inner, Relation.SourceView view) {
+    static PgException outside(PgException inner, Function<String, PgException> refusal) {
         boolean limit = inner.state() == SqlState.FEATURE_NOT_SUPPORTED
                 || (inner.state().code().startsWith("42")
                         && inner.state() != SqlState.INVALID_OBJECT_DEFINITION
                         && inner.state() != SqlState.INSUFFICIENT_PRIVILEGE);
         String message = String.valueOf(inner.getMessage());
-        return limit
-                ? Relation.SourceView.refusal(view.name(), message)
-                : new PgException(inner.state(), message, inner);
+        return limit ? refusal.apply(message) : new PgException(inner.state(), message, inner);
     }
 }

@@ -52,7 +52,15 @@ public final class Parser {
     }
 
     public static Node expression(String sql) {
-        var parser = new Parser(sql, false);
+        return expression(new Parser(sql, false));
+    }
+
+    /** For a policy. See {@link #vettedQuery}. */
+    public static Node vettedExpression(String sql) {
+        return expression(new Parser(sql, true));
+    }
+
+    private static Node expression(Parser parser) {
         Node node = parser.expression();
         parser.in.expectEnd();
         return node;

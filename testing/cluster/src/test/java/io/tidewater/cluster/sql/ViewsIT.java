@@ -233,7 +233,7 @@ class ViewsIT {
                 CREATE VIEW of_hidden AS TABLE hidden; CREATE VIEW above AS TABLE of_hidden; CREATE VIEW hidden_view AS SELECT 1;
                 CREATE VIEW of_pin AS SELECT id FROM people WHERE pin > 's'; CREATE VIEW of_row AS SELECT people::text FROM people;
                 CREATE VIEW of_policy AS TABLE by_row; CREATE VIEW of_function AS SELECT lower(id) FROM sales;
-                CREATE VIEW of_user AS SELECT id FROM people WHERE name = current_user;
+                CREATE VIEW of_server AS SELECT id FROM people WHERE name = version();
                 CREATE VIEW of_catalog AS SELECT count(*) FROM pg_class;
                 CREATE VIEW stolen AS TABLE sales; ALTER VIEW stolen OWNER TO clerk;
                 CREATE VIEW loop AS SELECT 1 AS n; CREATE VIEW pool AS TABLE loop; CREATE OR REPLACE VIEW loop AS TABLE pool""");
@@ -243,7 +243,7 @@ class ViewsIT {
         assertThat(failure(live, "TABLE of_row")).startsWith("0A000").contains("people.pin");
         assertThat(failure(live, "TABLE of_policy")).startsWith("0A000").contains("row security");
         assertThat(failure(live, "TABLE of_function")).startsWith("0A000").contains("public.lower(integer)");
-        assertThat(failure(live, "TABLE of_user")).startsWith("0A000").contains("current_user");
+        assertThat(failure(live, "TABLE of_server")).startsWith("0A000").contains("version");
         assertThat(failure(live, "TABLE of_catalog")).startsWith("0A000").contains("pg_class");
         assertThat(failure(live, "TABLE hidden_view")).startsWith("42P01");
         assertThat(failure(live, "TABLE stolen")).startsWith("42501");

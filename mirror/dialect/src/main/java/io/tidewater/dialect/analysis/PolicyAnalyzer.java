@@ -1,0 +1,122 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.RowSecurity;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Barrier;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Lexer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/** Puts a table's policies between its scan and its readers, each behind a {@link Barrier}. */
+final class PolicyAnalyzer {
+    /** See {@link Readers#call}. */
+    private record Open(Relation.Table table, int call) {}
+
+    private final Analysis analysis;
+
+    /** The tables whose policies are being analyzed. */
+    private final Deque<Open> open = new ArrayDeque<>();
+
+    private boolean applied;
+
+    PolicyAnalyzer(Analysis analysis) {
+        this.analysis = analysis;
+    }
+
+    /** Whether the statement reads any table under its policies. */
+    boolean wereApplied() {
+        return applied;
+    }
+
+    /** The stored rows that the present reader may see, in the same slots. */
+    Input visible(Relation.Table table, Input stored, int offset) {
+        Optional<RowSecurity> security = analysis.catalog.rowSecurity(table, analysis.readers.reader());
+        if (security.isEmpty()) {
+            return stored;
+        }
+        check(table, security.get());
+        applied = true;
+        open.push(new Open(table, analysis.readers.call()));
+        try {
+            Plan rows = stored.plan();
+            for (Expr condition : conditions(table, security.get(), ComputedColumns.inline(analysis, table, stored))) {
+                rows = condition.equals(Core.TRUE) ? rows : Barrier.around(rows, Core.conjuncts(condition));
+            }
+            return new Input(rows, stored.names(), stored.order(), stored.sequence());
+        } catch (PgException e) {
+            throw e.at(offset);
+        } finally {
+            open.pop();
+        }
+    }
+
+    /** Within a policy, {@code (SELECT auth.uid())} is just that value, which a scan can then test. */
+    Expr unwrapped(Expr.Subquery scalar) {
+        Plan.Select query = scalar.query();
+        Expr value = query.outputs().getFirst().value();
+        boolean bare = !open.isEmpty()
+                && query.equals(Plan.Select.of(Plan.Values.ONE_ROW, List.of(), query.outputs()))
+                && query.hasAtMostOneRow()
+                && !query.isVolatile()
+                && !value.contains(Aggregate.class::isInstance);
+        return bare ? value : scalar;
+    }
+
+    private void check(Relation.Table table, RowSecurity security) {
+        if (!analysis.catalog.appliesPolicies()) {
+            throw new PgException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "query would be affected by row-level security policy for table \"%s\"".formatted(table.name()));
+        } else if (open.contains(new Open(table, analysis.readers.call()))
+                && security.policies().stream().anyMatch(RowSecurity.Policy::permissive)
+                && security.policies().stream().anyMatch(PolicyAnalyzer::hasSubquery)) {
+            throw new PgException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "infinite recursion detected in policy for relation \"%s\"".formatted(table.name()));
+        }
+    }
+
+    private static boolean hasSubquery(RowSecurity.Policy policy) {
+        return Lexer.tokenize(policy.condition()).stream().anyMatch(token -> token.isKeyword("select"));
+    }
+
+    /** In PostgreSQL's order, so that each sees only the rows that passed those before it. */
+    private List<Expr> conditions(Relation.Table table, RowSecurity security, List<NamedValue> columns) {
+        if (security.policies().stream().noneMatch(RowSecurity.Policy::permissive)) {
+            return List.of(Core.not(Core.TRUE));
+        }
+        List<Expr> all = new ArrayList<>();
+        List<Expr> any = new ArrayList<>();
+        security.policies().stream()
+                .sorted(Comparator.comparing(RowSecurity.Policy::name))
+                .forEach(policy -> (policy.permissive() ? any : all)
+                        .add(analysis.readers.readingAs(security.role(), () -> condition(table, policy, columns))));
+        all.add(any.contains(Core.TRUE) ? Core.TRUE : Core.or(any));
+        return all;
+    }
+
+    private Expr condition(Relation.Table table, RowSecurity.Policy policy, List<NamedValue> columns) {
+        try {
+            return analysis.views.bound(policy.condition(), policy.inputs(), () -> {
+                Node node = Parser.vettedExpression(policy.condition());
+                ExpressionAnalyzer expressions = analysis.expressions(Scope.TOP.inner(FromNamespace.of(
+                        policy.table().then().name(), analysis.views.columnsThen(policy.table(), columns))));
+                return expressions.condition(expressions.perRow(node, "policy expressions"), "POLICY");
+            });
+        } catch (PgException e) {
+            throw ViewAnalyzer.outside(e, reason -> RowSecurity.refusal(table.name(), policy.name(), reason));
+        }
+    }
+}

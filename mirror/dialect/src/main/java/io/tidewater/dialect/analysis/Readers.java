@@ -1,0 +1,61 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.Actor;
+import java.util.function.Supplier;
+
+/** Whose privileges and policies hold for the part of a statement that is being analyzed. */
+final class Readers {
+    /** @param call counts the bodies of functions around the part, each of which PostgreSQL plans by itself */
+    private record State(Actor caller, Actor reader, boolean needsGrants, int call) {}
+
+    private State now = new State(Actor.SESSION, Actor.SESSION, true, 0);
+
+    /** Who {@code current_user} is. */
+    Actor caller() {
+        return now.caller;
+    }
+
+    /** As whom tables and views are read. */
+    Actor reader() {
+        return now.reader;
+    }
+
+    /** Whether the session's grants must cover what is read. */
+    boolean needsGrants() {
+        return now.needsGrants;
+    }
+
+    int call() {
+        return now.call;
+    }
+
+    /** For the body of a {@code SECURITY DEFINER} function. */
+    <T> T as(Actor owner, Supplier<T> body) {
+        return in(new State(owner, owner, owner.equals(Actor.SESSION), now.call + 1), body);
+    }
+
+    /** For the body of any other function. It reads as its caller, even if a view or a policy calls it. */
+    <T> T asCaller(Supplier<T> body) {
+        return as(now.caller, body);
+    }
+
+    /** For a view with {@code security_invoker}, even within a view without. */
+    <T> T readingAsCaller(Supplier<T> query) {
+        return in(new State(now.caller, now.caller, now.caller.equals(Actor.SESSION), now.call), query);
+    }
+
+    /** For any other view, and for a policy. */
+    <T> T readingAs(Actor reader, Supplier<T> query) {
+        return in(new State(now.caller, reader, false, now.call), query);
+    }
+
+    private <T> T in(State inner, Supplier<T> part) {
+        State outer = now;
+        now = inner;
+        try {
+            return part.get();
+        } finally {
+            now = outer;
+        }
+    }
+}

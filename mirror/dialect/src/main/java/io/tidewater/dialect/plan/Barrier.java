@@ -1,0 +1,39 @@
+package io.tidewater.dialect.plan;
+
+import io.tidewater.dialect.type.SqlType;
+import java.util.List;
+
+/**
+ * A select that hides rows, by a policy or as a {@code security_barrier} view. Nothing outside it may learn of those rows,
+ * even by whether it fails: no expression from outside is computed within, and no scan within narrows one outside.
+ *
+ * <p>It has an offset of zero, across which neither DuckDB nor a pass that knows nothing of barriers moves anything.
+ */
+public final class Barrier {
+    /** A query's own offsets are bigints. */
+    private static final Expr OFFSET = new Expr.Constant(0L, SqlType.INT2);
+
+    private Barrier() {}
+
+    public static Plan.Arrangement inOrder(List<SortKey> order) {
+        return new Plan.Arrangement(List.of(), order, Plan.Arrangement.NONE.limit(), OFFSET);
+    }
+
+    /** The rows that meet the conditions, in the same slots. */
+    public static Plan.Select around(Plan rows, List<Expr> conditions) {
+        List<Plan.Projection> outputs = rows.slots().stream()
+                .map(slot -> new Plan.Projection(slot, slot))
+                .toList();
+        return Plan.Select.of(rows, conditions, outputs).arranged(inOrder(List.of()));
+    }
+
+    public static boolean is(Plan step) {
+        return step instanceof Plan.Select select
+                && select.arrangement().offset().equals(OFFSET);
+    }
+
+    /** The same rows, open to their readers. */
+    public static Plan.Select lifted(Plan.Select barrier) {
+        return barrier.arranged(barrier.arrangement().uncut());
+    }
+}
