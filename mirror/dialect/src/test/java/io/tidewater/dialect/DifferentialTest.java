@@ -19,7 +19,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -148,21 +147,6 @@ class DifferentialTest {
     void floatingPointAnswersAgreeToTwelveDigits() throws SQLException {
         List<Probe> queries = Corpus.queries("approximate");
         assertThat(compare("approximate", queries, "UTC", 1e-12).same()).isEqualTo(queries.size());
-    }
-
-    @Test
-    void earlyTimesAreRefusedOnlyInZonesWhoseHistoryWasMerged() throws SQLException {
-        List<Probe> queries = Stream.of("Europe/Amsterdam", "Europe/Oslo", "Europe/Berlin")
-                .flatMap(zone -> Stream.of(
-                        "SELECT timestamptz '1935-07-01 12:00Z' AT TIME ZONE '%s'".formatted(zone),
-                        "SELECT timestamptz '1960-07-01 12:00 %s'".formatted(zone),
-                        "SELECT make_timestamp(1960, 7, id, 0, 0, 0) AT TIME ZONE '%s' FROM pairs".formatted(zone),
-                        "SELECT timestamptz '1980-07-01 12:00Z' AT TIME ZONE '%s'".formatted(zone)))
-                .map(Probe::of)
-                .toList();
-        Verdicts verdicts = compare("history", queries, "UTC", 0);
-        assertThat(verdicts.same()).isEqualTo(6);
-        assertThat(verdicts.refused()).hasSize(6).allMatch(refusal -> refusal.contains("0A000"));
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.pgsql.codec.OwnAbbreviations;
 import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -98,7 +99,7 @@ class OwnAbbreviationsTest {
         for (String zone : Stream.concat(regions, Stream.of("5", "-3", "utc+2", "IST-5:30"))
                 .toList()) {
             setZone(zone);
-            OwnAbbreviations own = OwnAbbreviations.ofSetting(TimeZones.settingName(zone));
+            OwnAbbreviations own = OwnAbbreviations.ofSetting(TimeZones.settingName(zone, ZoneDatabase.BUILT_IN));
             firstColumn("SELECT name FROM usual WHERE times <> " + reading).stream()
                     .filter(name -> !own.names().contains(name))
                     .forEach(name -> unlisted.add(zone + " " + name));

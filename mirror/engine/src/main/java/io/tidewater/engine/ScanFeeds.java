@@ -137,6 +137,7 @@ final class ScanFeeds {
                     case NO_MORE -> reading = null;
                     case COLLATION -> NodeCollations.define(link);
                     case CONFIRMATION -> NodeCollations.confirm(link);
+                    case ZONES -> NodeZones.send(link);
                 }
                 link.flush();
             }

@@ -5,6 +5,7 @@ import io.tidewater.base.Processes;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.engine.duckdb.StringMemory;
 import io.tidewater.engine.duckdb.ThisProcess;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
@@ -102,6 +103,7 @@ public final class Worker {
         // If the machine runs out of memory, the kernel takes this process before its node.
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
         Collation.learnFrom(new NodeCollations(node));
+        ZoneDatabase.learnFrom(digest -> NodeZones.fetch(node, digest));
         Thread.ofPlatform().name("accept").daemon().start(() -> worker.accept(listener));
         Thread.ofPlatform().name("watch").daemon().start(worker::watch);
         worker.obey(control);

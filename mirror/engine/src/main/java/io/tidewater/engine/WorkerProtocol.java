@@ -55,7 +55,8 @@ final class WorkerProtocol {
         NO_MORE,
         BLOCK,
         COLLATION,
-        CONFIRMATION
+        CONFIRMATION,
+        ZONES
     }
 
     /** What follows a block of chunks. */

@@ -9,8 +9,6 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.codec.Interval;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,15 +27,13 @@ public final class Functions {
     }
 
     private final Conventions conventions;
-    private final ZoneId zone;
+
     private final Catalog catalog;
     private final ParameterTypes parameters;
     private final Inliner inliner;
 
     public Functions(Conventions conventions, Catalog catalog, ParameterTypes parameters, Inliner inliner) {
         this.conventions = conventions;
-        ZoneId zone = conventions.times().zone();
-        this.zone = zone.normalized().equals(ZoneOffset.UTC) ? ZoneId.of("UTC") : zone;
         this.catalog = catalog;
         this.parameters = parameters;
         this.inliner = inliner;
@@ -106,6 +102,6 @@ public final class Functions {
 
     /** The session's zone as an argument. */
     Expr zone() {
-        return Expr.text(zone.getId());
+        return Expr.text(conventions.times().zone().getId());
     }
 }

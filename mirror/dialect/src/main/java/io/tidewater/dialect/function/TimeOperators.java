@@ -28,8 +28,8 @@ final class TimeOperators {
         table.scalar("#to_instant(timestamp, text) timestamptz")
                 .drifting(MAX_OFFSET, MAX_OFFSET)
                 .java((Long at, String zone) -> Timestamps.toInstant(at, zone));
-        table.scalar("#zone(text) text").java((String name) -> Timestamps.zoneId(name));
-        table.scalar("#zone(interval) text").java((Interval offset) -> Timestamps.zoneId(offset));
+        table.scalar("#zone(text, text) text").java((String name, String session) -> Timestamps.zoneId(name, session));
+        table.scalar("#zone(interval, text) text").java((Interval offset, String _) -> Timestamps.zoneId(offset));
         table.scalar("timezone(T, timestamptz)")
                 .over("text interval")
                 .by(site -> toLocal(site.functions(), site.at(1), zone(site, site.at(0), site.at(1))));
@@ -136,8 +136,11 @@ final class TimeOperators {
     static Expr zone(Site site, Expr given, Expr time) {
         Expr zone = AbbreviationRules.zone(site.functions(), given);
         return zone.isKnownEarly()
-                ? site.call("#zone", zone)
+                ? site.call("#zone", zone, site.functions().zone())
                 : site.inline(
-                        "CASE WHEN isfinite($2) THEN \"#zone\"($1) WHEN $1 IS NOT NULL THEN 'UTC' END", zone, time);
+                        "CASE WHEN isfinite($2) THEN \"#zone\"($1, $3) WHEN $1 IS NOT NULL THEN 'UTC' END",
+                        zone,
+                        time,
+                        site.functions().zone());
     }
 }

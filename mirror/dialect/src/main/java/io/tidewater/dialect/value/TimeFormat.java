@@ -11,6 +11,7 @@ import com.google.common.base.Strings;
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.Interval;
+import io.tidewater.pgsql.codec.TimeZones;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
@@ -166,12 +167,13 @@ public record TimeFormat(List<Part> parts) {
             case "TZH" -> sign + pad(Math.abs(offset) / HOUR, 2);
             case "TZM" -> pad(minutes, 2);
             case "OF" -> sign + number(part, Math.abs(offset) / HOUR, 2) + (minutes == 0 ? "" : ":" + pad(minutes, 2));
-            case "TZ" -> {
-                if (zone != null && !zone.endsWith("UTC")) {
-                    throw PgException.unsupported("TZ in to_char outside UTC");
-                }
-                yield zone == null ? "" : cased(part, "UTC");
-            }
+            case "TZ" ->
+                zone == null
+                        ? ""
+                        : cased(
+                                part,
+                                TimeZones.abbreviationOf(zone)
+                                        .orElseThrow(() -> PgException.unsupported("TZ in to_char outside UTC")));
             default -> null;
         };
     }

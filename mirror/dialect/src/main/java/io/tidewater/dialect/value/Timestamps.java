@@ -6,6 +6,7 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.DateTimes;
 import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -33,7 +34,7 @@ public final class Timestamps {
     /** It is asked for each row, and there are only so many zones and offsets. */
     private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
 
-    /** What PostgreSQL may know and the JDK does not: POSIX rules, distant offsets, and a few files. */
+    /** What PostgreSQL may know and the mirror does not: POSIX rules, distant offsets, and a few files. */
     private static final Pattern UNREAD_ZONE =
             Pattern.compile("(?i)([a-z]*|<[^>]*>)[+-]?\\d.*|posix(/.*|rules)|roc|factory|localtime");
 
@@ -108,9 +109,9 @@ public final class Timestamps {
         return known != null ? known : ZONES.computeIfAbsent(id, TimeZones::ofId);
     }
 
-    /** The Java id of the zone that PostgreSQL knows by a name. */
-    public static String zoneId(String name) {
-        return TimeZones.find(name)
+    /** The Java id of the zone that PostgreSQL knows by a name, in a session with this zone. */
+    public static String zoneId(String name, String sessionZone) {
+        return TimeZones.find(name, ZoneDatabase.of(zone(sessionZone)))
                 .orElseThrow(() -> UNREAD_ZONE.matcher(name).matches()
                         ? PgException.unsupported("the time zone \"" + name + "\"")
                         : new PgException(

@@ -27,6 +27,7 @@ final class DateTimeParser {
     private final byte[] bytes;
     private final int from;
     private final int to;
+    private final ZoneId sessionZone;
     private int at;
     private int year = UNSET;
     private int month = UNSET;
@@ -35,7 +36,8 @@ final class DateTimeParser {
     private boolean beforeChrist;
     private @Nullable ZoneId zone;
 
-    private DateTimeParser(PgType type, byte[] bytes, int from, int to) {
+    private DateTimeParser(PgType type, byte[] bytes, int from, int to, ZoneId sessionZone) {
+        this.sessionZone = sessionZone;
         this.type = type;
         this.bytes = bytes;
         this.from = from;
@@ -62,9 +64,9 @@ final class DateTimeParser {
                 default -> {}
             }
         }
-        var parser = new DateTimeParser(type, bytes, from, to);
+        var parser = new DateTimeParser(type, bytes, from, to, sessionZone);
         parser.readFields();
-        return parser.value(sessionZone);
+        return parser.value();
     }
 
     private void readFields() {
@@ -203,7 +205,7 @@ final class DateTimeParser {
             at++;
         }
         String name = new String(bytes, start, at - start, UTF_8);
-        Optional<ZoneId> named = TimeZones.find(name);
+        Optional<ZoneId> named = TimeZones.find(name, ZoneDatabase.of(sessionZone));
         if (named.isEmpty() && name.contains("/")) {
             throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
         }
@@ -211,7 +213,7 @@ final class DateTimeParser {
         zone = named.get();
     }
 
-    private long value(ZoneId sessionZone) {
+    private long value() {
         if (type == PgType.TIME) {
             require(time != UNSET && (hasDate() || (year == UNSET && month == UNSET && day == UNSET)));
             return time;

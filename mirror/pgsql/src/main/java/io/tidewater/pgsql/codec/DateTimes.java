@@ -7,11 +7,8 @@ import io.tidewater.pgsql.type.DataType;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
 import org.jspecify.annotations.Nullable;
 
 /** Dates as days and timestamps as microseconds since 1970, in the Gregorian calendar at all times. */
@@ -107,11 +104,16 @@ public final class DateTimes {
         if (steady != SteadyOffsets.UNSTEADY) {
             return steady;
         }
-        var local = LocalDateTime.ofEpochSecond(localSeconds, 0, ZoneOffset.UTC);
-        ZoneRules rules = ZoneHistory.rulesAt(localSeconds, zone);
-        ZoneOffsetTransition change = rules.getTransition(local);
-        ZoneOffset offset = change != null && change.isOverlap() ? change.getOffsetAfter() : rules.getOffset(local);
-        return offset.getTotalSeconds();
+        // PostgreSQL heeds only the first change from a day before on.
+        Instant dayBefore = Instant.ofEpochSecond(localSeconds - 86_400);
+        ZoneOffsetTransition change = zone.getRules().nextTransition(dayBefore);
+        if (change == null) {
+            return zone.getRules().getOffset(dayBefore).getTotalSeconds();
+        }
+        int after = change.getOffsetAfter().getTotalSeconds();
+        return localSeconds - after >= change.toEpochSecond()
+                ? after
+                : change.getOffsetBefore().getTotalSeconds();
     }
 
     private static int offsetAt(long micros, ZoneId zone) {
@@ -119,9 +121,7 @@ public final class DateTimes {
         int steady = SteadyOffsets.near(seconds, zone);
         return steady != SteadyOffsets.UNSTEADY
                 ? steady
-                : ZoneHistory.rulesAt(seconds, zone)
-                        .getOffset(Instant.ofEpochSecond(seconds))
-                        .getTotalSeconds();
+                : zone.getRules().getOffset(Instant.ofEpochSecond(seconds)).getTotalSeconds();
     }
 
     static void formatDate(long day, Buffer out) {

@@ -28,8 +28,9 @@ public record OwnAbbreviations(Set<String> names) {
     /** For a value that {@link TimeZones#settingName} returned. */
     public static OwnAbbreviations ofSetting(String zone) {
         return TimeZones.abbreviationIn(zone)
-                .filter(name -> TimeZones.find(name)
-                        .filter(usual -> !usual.equals(TimeZones.ofSetting(zone)))
+                .filter(name -> TimeZones.find(name, ZoneDatabase.BUILT_IN)
+                        .filter(usual -> !usual.normalized()
+                                .equals(TimeZones.posixOffset(zone).orElse(null)))
                         .isPresent())
                 .map(name -> new OwnAbbreviations(Set.of(Ascii.toUpperCase(name))))
                 .orElseGet(() -> OF_REGIONS.getOrDefault(zone, NONE));

@@ -30,7 +30,7 @@ public abstract class RowEncoder implements RowWriter {
         this.types = fields.stream().map(Field::type).toArray(DataType[]::new);
         this.fields = fields;
         this.binary = binary;
-        this.zone = zone;
+        this.zone = zone.normalized();
         this.out = out;
     }
 

@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 final class SteadyOffsets {
     static final int UNSTEADY = Integer.MIN_VALUE;
 
-    /** Later than every time that {@link ZoneHistory} refuses. */
     private static final long FIRST_SECOND =
             Instant.parse("1998-01-01T00:00:00Z").getEpochSecond();
 
@@ -28,18 +27,17 @@ final class SteadyOffsets {
         if (zone instanceof ZoneOffset fixed) {
             return fixed.getTotalSeconds();
         }
-        long stretch = (seconds - FIRST_SECOND) >> STRETCH_BITS;
-        if (stretch < 0 || stretch >= STRETCHES) {
-            return UNSTEADY;
-        }
-        int[] table = TABLES.get(zone);
-        return (table != null ? table : TABLES.computeIfAbsent(zone, SteadyOffsets::tabulate))[(int) stretch];
+        int[] known = TABLES.get(zone);
+        int[] table = known != null ? known : TABLES.computeIfAbsent(zone, SteadyOffsets::tabulate);
+        long stretch = table.length == 1 ? 0 : (seconds - FIRST_SECOND) >> STRETCH_BITS;
+        return stretch < 0 || stretch >= STRETCHES ? UNSTEADY : table[(int) stretch];
     }
 
+    /** A zone that never changes has one stretch. */
     private static int[] tabulate(ZoneId zone) {
         ZoneRules rules = zone.getRules();
-        int[] table = new int[STRETCHES];
-        for (int stretch = 0; stretch < STRETCHES; stretch++) {
+        int[] table = new int[rules.isFixedOffset() ? 1 : STRETCHES];
+        for (int stretch = 0; stretch < table.length; stretch++) {
             long start = FIRST_SECOND + ((long) stretch << STRETCH_BITS);
             Instant before = Instant.ofEpochSecond(start - WIDEST_OFFSET);
             ZoneOffsetTransition change = rules.nextTransition(before);

@@ -4,10 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneRulesProvider;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,11 +13,8 @@ public final class TimeZones {
     private static final Pattern POSIX =
             Pattern.compile("([A-Za-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
     private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,4})?");
-    private static final Map<String, String> NAMES = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-
-    static {
-        ZoneId.getAvailableZoneIds().forEach(name -> NAMES.put(name, name));
-    }
+    private static final Pattern CALLED_UTC = Pattern.compile("Z|(Etc/)?(UTC|UCT|Universal|Zulu)");
+    private static final Pattern CALLED_GMT = Pattern.compile("(Etc/)?(GMT([+-]?0)?|Greenwich)");
 
     private TimeZones() {}
 
@@ -28,40 +22,49 @@ public final class TimeZones {
      * The zone that a name means inside a timestamp or after AT TIME ZONE: an abbreviation, a region, or a POSIX
      * offset such as {@code UTC+2}, which lies west of Greenwich.
      */
-    public static Optional<ZoneId> find(String name) {
-        return ZoneAbbreviations.find(name).or(() -> regionOrOffset(name));
+    public static Optional<ZoneId> find(String name, ZoneDatabase zones) {
+        return ZoneAbbreviations.find(name, zones).or(() -> zones.region(name)).or(() -> posixOffset(name));
     }
 
     /** The zone whose {@link ZoneId#getId id} this is, of one that was found here in any process. */
     public static ZoneId ofId(String id) {
-        return ZoneAbbreviations.ofId(id);
+        return ZoneDatabase.zoneOf(id);
     }
 
     /** For the id of an abbreviation that follows a region, that of the region with its summers. Any other id stays. */
     public static String regionOf(String id) {
-        return ZoneAbbreviations.regionOf(id);
+        return ZoneDatabase.nameOf(id).equals(ZoneDatabase.STANDARD_MOSCOW)
+                ? ZoneDatabase.of(ofId(id)).zone("Europe/Moscow").getId()
+                : id;
     }
 
-    /** The release of the time zone database that every answer follows, such as {@code 2026a}. It comes with the JDK. */
-    public static String release() {
-        return ZoneRulesProvider.getVersions("UTC").lastKey();
+    /** What the session's zone with this id calls its time, if that is known. */
+    public static Optional<String> abbreviationOf(String id) {
+        String name = ZoneDatabase.nameOf(id);
+        return CALLED_UTC.matcher(name).matches()
+                ? Optional.of("UTC")
+                : Optional.of("GMT").filter(_ -> CALLED_GMT.matcher(name).matches());
     }
 
     /** The zone of a value that {@link #settingName} returned. */
-    public static ZoneId ofSetting(String value) {
-        return regionOrOffset(value).or(() -> find(value)).orElseThrow(IllegalArgumentException::new);
+    public static Optional<ZoneId> ofSetting(String value, ZoneDatabase zones) {
+        return zones.region(value)
+                .or(() -> Optional.of(value)
+                        .filter(_ -> zones.isBuiltIn() && value.matches("(?i)EST|MST|HST"))
+                        .flatMap(name -> ZoneAbbreviations.find(name, zones)))
+                .or(() -> posixOffset(value).map(zones::fixed));
     }
 
     /** What SHOW TimeZone prints after the given value was set. A bare number counts hours east of Greenwich. */
-    public static String settingName(String value) {
-        String name = NAMES.getOrDefault(value, value);
+    public static String settingName(String value, ZoneDatabase zones) {
+        String name = zones.spelling(value).orElse(value);
         if (HOURS.matcher(value).matches()) {
             long minutes = Math.round(Double.parseDouble(value) * 60);
             long size = Math.abs(minutes);
             String offset = "%02d".formatted(size / 60) + (size % 60 == 0 ? "" : ":%02d".formatted(size % 60));
             name = (minutes < 0 ? "<-%s>+%s" : "<+%s>-%s").formatted(offset, offset);
         }
-        checkArgument(regionOrOffset(name).isPresent() || name.matches("(?i)EST|MST|HST"), "No such time zone.");
+        checkArgument(ofSetting(name, zones).isPresent(), "No such time zone.");
         return name;
     }
 
@@ -73,11 +76,7 @@ public final class TimeZones {
                 .map(quoted -> quoted.replaceAll("[<>]", ""));
     }
 
-    private static Optional<ZoneId> regionOrOffset(String name) {
-        String region = NAMES.get(name);
-        if (region != null) {
-            return Optional.of(ZoneId.of(region).normalized());
-        }
+    static Optional<ZoneOffset> posixOffset(String name) {
         Matcher posix = POSIX.matcher(name);
         if (!posix.matches()) {
             return Optional.empty();

@@ -3,18 +3,10 @@ package io.tidewater.pgsql.codec;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
-import java.time.zone.ZoneRulesProvider;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 
 /** The abbreviations of zones in PostgreSQL's set {@code Default}. */
 final class ZoneAbbreviations {
@@ -47,58 +39,18 @@ final class ZoneAbbreviations {
             TKT=Pacific/Fakaofo TMT=Asia/Ashgabat ULAT=Asia/Ulaanbaatar VET=America/Caracas VLAST=Asia/Vladivostok
             VLAT=Asia/Vladivostok VOLT=Europe/Volgograd YAKST=Asia/Yakutsk YAKT=Asia/Yakutsk YEKT=Asia/Yekaterinburg""");
 
-    /** Moscow's standard time, which unlike the region has no summers. */
-    private static final String MOSCOW = "Standard/Moscow";
-
     private ZoneAbbreviations() {}
 
-    static Optional<ZoneId> find(String name) {
+    static Optional<ZoneId> find(String name, ZoneDatabase zones) {
         String key = Ascii.toUpperCase(name);
         return Optional.ofNullable(FIXED.get(key))
                 .<ZoneId>map(minutes -> ZoneOffset.ofTotalSeconds(60 * Integer.parseInt(minutes)))
-                .or(() -> Optional.ofNullable(key.equals("MSK") ? MOSCOW : REGIONAL.get(key))
-                        .map(ZoneAbbreviations::ofId));
-    }
-
-    static String regionOf(String id) {
-        return id.equals(MOSCOW) ? "Europe/Moscow" : id;
-    }
-
-    static ZoneId ofId(String id) {
-        return id.equals(MOSCOW) ? MoscowStandard.ZONE : ZoneId.of(id);
+                .or(() -> key.equals("MSK")
+                        ? Optional.of(zones.zone(ZoneDatabase.STANDARD_MOSCOW))
+                        : Optional.ofNullable(REGIONAL.get(key)).flatMap(zones::region));
     }
 
     private static Map<String, String> read(String pairs) {
         return Splitter.on(CharMatcher.whitespace()).withKeyValueSeparator('=').split(pairs);
-    }
-
-    private static final class MoscowStandard extends ZoneRulesProvider {
-        static final ZoneId ZONE = registered();
-
-        @SuppressWarnings("InvalidZoneId") // The provider adds it.
-        private static ZoneId registered() {
-            registerProvider(new MoscowStandard());
-            return ZoneId.of(MOSCOW);
-        }
-
-        @Override
-        protected Set<String> provideZoneIds() {
-            return Set.of(MOSCOW);
-        }
-
-        @Override
-        protected ZoneRules provideRules(String id, boolean forCaching) {
-            ZoneOffset usual = ZoneOffset.ofHours(3);
-            ZoneOffset ahead = ZoneOffset.ofHours(4);
-            List<ZoneOffsetTransition> changes = List.of(
-                    ZoneOffsetTransition.of(LocalDateTime.of(2011, 3, 27, 2, 0), usual, ahead),
-                    ZoneOffsetTransition.of(LocalDateTime.of(2014, 10, 26, 2, 0), ahead, usual));
-            return ZoneRules.of(usual, usual, changes, changes, List.of());
-        }
-
-        @Override
-        protected NavigableMap<String, ZoneRules> provideVersions(String id) {
-            return new TreeMap<>(Map.of(TimeZones.release(), provideRules(id, true)));
-        }
     }
 }

@@ -12,6 +12,7 @@ import io.tidewater.pgsql.codec.InputStyle;
 import io.tidewater.pgsql.codec.IntervalStyle;
 import io.tidewater.pgsql.codec.OwnAbbreviations;
 import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ public final class SessionSettings {
     /** What RESET returns to. */
     private ImmutableMap<String, String> defaults;
 
+    private ZoneDatabase zones = ZoneDatabase.BUILT_IN;
     private State committed;
     private State state;
     private boolean unreported = true;
@@ -59,16 +61,21 @@ public final class SessionSettings {
             ImmutableMap<String, String> given,
             ImmutableMap<String, String> lasting,
             ImmutableMap<String, String> values,
+            ZoneDatabase zones,
             ZoneId zone,
             InputStyle inputStyle,
             Duration statementTimeout,
             Duration idleInTransactionTimeout,
             TransactionMode defaultMode) {
-        static State of(ImmutableMap<String, String> defaults, Map<String, String> given, Map<String, String> lasting) {
-            var values = ImmutableMap.<String, String>builder()
-                    .putAll(defaults)
-                    .putAll(given)
-                    .buildKeepingLast();
+        static State of(
+                ImmutableMap<String, String> defaults,
+                Map<String, String> given,
+                Map<String, String> lasting,
+                ZoneDatabase zones) {
+            var laid = ImmutableMap.<String, String>builder().putAll(defaults).putAll(given);
+            Optional<ZoneId> zone = TimeZones.ofSetting(
+                    requireNonNull(given.getOrDefault("timezone", defaults.get("timezone"))), zones);
+            var values = (zone.isPresent() ? laid : laid.put("timezone", Convention.UNKNOWN)).buildKeepingLast();
             BinaryOperator<String> known = (name, otherwise) ->
                     Convention.UNKNOWN.equals(values.get(name)) ? otherwise : requireNonNull(values.get(name));
             UnaryOperator<String> get = name -> requireNonNull(values.get(name));
@@ -77,7 +84,8 @@ public final class SessionSettings {
                     ImmutableMap.copyOf(given),
                     ImmutableMap.copyOf(lasting),
                     values,
-                    TimeZones.ofSetting(known.apply("timezone", "UTC")),
+                    zones,
+                    zone.or(() -> TimeZones.ofSetting("UTC0", zones)).orElseThrow(),
                     new InputStyle(
                             dateStyle(values).order(),
                             IntervalStyle.named(known.apply("intervalstyle", "postgres")),
@@ -95,17 +103,19 @@ public final class SessionSettings {
     public SessionSettings(List<SettingDefinition> extra, Map<String, String> startup) {
         Stream.concat(StandardSettings.ALL.stream(), extra.stream()).forEach(it -> definitions.put(key(it.name()), it));
         this.startup = startup;
+        startup.forEach((name, value) -> checked(name, value, DateStyle.USUAL));
         defaults = layered(Map.of(), Map.of());
-        committed = state = State.of(defaults, Map.of(), Map.of());
+        committed = state = State.of(defaults, Map.of(), Map.of(), zones);
     }
 
     /**
-     * Takes another server's defaults for all that neither the start-up packet nor SET has given. A value that is not
+     * Takes another server's time zones, and its defaults for all that neither the start-up packet nor SET has given. A value that is not
      * valid here becomes {@link Convention#UNKNOWN}.
      *
      * @param ofRole those of the role or the database, which beat the server's
      */
-    public void inherit(Map<String, String> ofServer, Map<String, String> ofRole) {
+    public void inherit(Map<String, String> ofServer, Map<String, String> ofRole, ZoneDatabase ofZones) {
+        zones = ofZones;
         defaults = layered(ofServer, ofRole);
         restore(state);
     }
@@ -137,7 +147,7 @@ public final class SessionSettings {
         ofServer.forEach((name, value) -> values.put(key(name), inherited(name, value, DateStyle.USUAL)));
         DateStyle servers = dateStyle(values);
         ofRole.forEach((name, value) -> values.put(key(name), inherited(name, value, servers)));
-        startup.forEach((name, value) -> values.put(key(name), checked(name, value, servers)));
+        startup.forEach((name, value) -> values.put(key(name), inherited(name, value, servers)));
         return ImmutableMap.copyOf(values);
     }
 
@@ -211,11 +221,11 @@ public final class SessionSettings {
         if (!local) {
             lasting.compute(key(name), (_, _) -> checked);
         }
-        restore(State.of(defaults, given, lasting));
+        restore(State.of(defaults, given, lasting, zones));
     }
 
     public void resetAll() {
-        restore(State.of(defaults, Map.of(), Map.of()));
+        restore(State.of(defaults, Map.of(), Map.of(), zones));
     }
 
     /** An immutable copy, which is the same object for as long as nothing changes. */
@@ -230,13 +240,15 @@ public final class SessionSettings {
     }
 
     private State rebased(State earlier) {
-        return earlier.defaults.equals(defaults) ? earlier : State.of(defaults, earlier.given, earlier.lasting);
+        return earlier.defaults.equals(defaults) && earlier.zones.equals(zones)
+                ? earlier
+                : State.of(defaults, earlier.given, earlier.lasting, zones);
     }
 
     @SuppressWarnings("ReferenceEquality") // Nearly every transaction leaves the very same object in place.
     public void endTransaction(boolean commit) {
         if (state != committed) {
-            committed = commit ? State.of(defaults, state.lasting, state.lasting) : committed;
+            committed = commit ? State.of(defaults, state.lasting, state.lasting, zones) : committed;
             restore(committed);
             committed = state;
         }
@@ -284,7 +296,12 @@ public final class SessionSettings {
         try {
             return definition
                     .check()
-                    .apply(key(name).equals("datestyle") ? earlier.with(value).toString() : value);
+                    .apply(
+                            switch (key(name)) {
+                                case "datestyle" -> earlier.with(value).toString();
+                                case "timezone" -> TimeZones.settingName(value, zones);
+                                default -> value;
+                            });
         } catch (IllegalArgumentException e) {
             var error = new PgException(
                     SqlState.INVALID_PARAMETER_VALUE,

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import io.tidewater.pgsql.PgException;
-import io.tidewater.pgsql.codec.TimeZones;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,7 +31,7 @@ final class StandardSettings {
             SettingDefinition.constant("lc_ctype", "C.UTF-8"),
             SettingDefinition.constant("password_encryption", "scram-sha-256"),
             new SettingDefinition("application_name", "", true, name -> Ascii.truncate(name, 63, "")),
-            new SettingDefinition("TimeZone", "UTC", true, TimeZones::settingName),
+            SettingDefinition.text("TimeZone", "UTC").asReported(),
             // PostgreSQL ignores punctuation in the name, and asyncpg sends it in quotes.
             only("client_encoding", "UTF8", "\\W*(utf[-_]?8|unicode|sql_ascii)\\W*")
                     .asReported(),

@@ -359,7 +359,8 @@ class CodecsAgainstPostgresTest {
 
     private void useZone(String name) throws SQLException {
         connection.createStatement().execute("SET TimeZone = " + Quoting.literal(name));
-        assertThat(TimeZones.settingName(name)).isEqualTo(ask("SHOW TimeZone"));
-        zone = TimeZones.ofSetting(TimeZones.settingName(name));
+        assertThat(TimeZones.settingName(name, ZoneDatabase.BUILT_IN)).isEqualTo(ask("SHOW TimeZone"));
+        zone = TimeZones.ofSetting(TimeZones.settingName(name, ZoneDatabase.BUILT_IN), ZoneDatabase.BUILT_IN)
+                .orElseThrow();
     }
 }

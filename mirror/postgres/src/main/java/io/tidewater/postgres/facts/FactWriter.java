@@ -27,6 +27,7 @@ public final class FactWriter {
         names = new WriterLists(PolledFact.names(), SourceNames.NEW, published);
         routines = new WriterLists(PolledFact.routines(), SourceRoutine.NEW, published);
         facts = List.of(
+                new ZoneWatch(links, published),
                 new DefaultSettings(url),
                 PolledFact.exclusions(),
                 names.fact(),

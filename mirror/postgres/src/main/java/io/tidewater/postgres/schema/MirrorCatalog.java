@@ -12,6 +12,7 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.SourceZones;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -240,7 +241,8 @@ public final class MirrorCatalog {
                             || !known.labels().affected(known.source(), now).isEmpty())) {
                 return Optional.empty();
             }
-            Optional<MirroredTable> altered = Optional.ofNullable(known).flatMap(it -> it.altered(now, notice));
+            Optional<MirroredTable> altered =
+                    Optional.ofNullable(known).flatMap(it -> it.altered(now, notice, SourceZones.of(database)));
             if (altered.isPresent() || !notice.emptyLeaves().containsAll(now.leaves())) {
                 return altered;
             }
@@ -387,8 +389,8 @@ public final class MirrorCatalog {
     private void alter(MirroredTable known, SourceTable now, Notice.Described notice) {
         // Rows that are being copied, or are indexed by their content, depend on the columns staying as they are.
         boolean rigid = isPending(known) || mirrorWriter.indexesRows(known);
-        Optional<MirroredTable> altered =
-                known.altered(now, notice).filter(it -> !rigid || (it.hasShapeOf(known) && !it.isPartial()));
+        Optional<MirroredTable> altered = known.altered(now, notice, SourceZones.of(database))
+                .filter(it -> !rigid || (it.hasShapeOf(known) && !it.isPartial()));
         if (altered.isEmpty()) {
             LOG.info("Copying {} again: DDL changed its rows", now);
             drop(known);

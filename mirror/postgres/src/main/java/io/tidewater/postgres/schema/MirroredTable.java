@@ -1,6 +1,7 @@
 package io.tidewater.postgres.schema;
 
 import com.google.common.collect.Sets;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.postgres.rows.UnfitValueException;
@@ -17,6 +18,7 @@ import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.Values;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -220,9 +222,9 @@ public record MirroredTable(
     }
 
     /** The table after DDL, or empty if it needs a new copy. Values that are spelled differently are the caller's concern. */
-    Optional<MirroredTable> altered(SourceTable now, Notice.Described notice) {
+    Optional<MirroredTable> altered(SourceTable now, Notice.Described notice, ZoneDatabase zones) {
         return new MirroredTable(source, schema, startedEmpty, textColumnsIn(now), labels, lacking)
-                .withShape(now, notice);
+                .withShape(now, notice, zones);
     }
 
     /** Those that stay text after DDL. */
@@ -234,7 +236,7 @@ public record MirroredTable(
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private Optional<MirroredTable> withShape(SourceTable now, Notice.Described notice) {
+    private Optional<MirroredTable> withShape(SourceTable now, Notice.Described notice, ZoneDatabase zones) {
         Set<Long> filled = Set.copyOf(Sets.difference(
                 Set.copyOf(now.leaves()), Sets.union(Set.copyOf(source.leaves()), notice.emptyLeaves())));
         boolean sameRows = now.key().equals(source.key())
@@ -246,7 +248,7 @@ public record MirroredTable(
         List<Column> columns = now.columns().stream()
                 .flatMap(column -> alteredColumn(
                         column, notice.defaults().get(column.name()), EnumLabels.renames(column, source, now))
-                        .or(() -> retyped(column, notice.zones().get(column.name()), isEmpty))
+                        .or(() -> retyped(column, notice.zoneOf(column.name(), zones), isEmpty))
                         .stream())
                 .toList();
         if (!sameRows || columns.size() < now.columns().size()) {
@@ -290,7 +292,7 @@ public record MirroredTable(
     }
 
     /** Stored values cannot be read as they are under the new type, so the column goes on under another id. */
-    private Optional<Column> retyped(SourceColumn now, @Nullable String zone, boolean isEmpty) {
+    private Optional<Column> retyped(SourceColumn now, @Nullable ZoneId zone, boolean isEmpty) {
         return source.column(now.number())
                 .filter(_ -> canRefill(Set.of(now.number())))
                 .map(before -> successor(before, now, zone))
@@ -299,7 +301,7 @@ public record MirroredTable(
                         : Refill.marked(column, schema.version() + 1));
     }
 
-    private Column successor(SourceColumn before, SourceColumn now, @Nullable String zone) {
+    private Column successor(SourceColumn before, SourceColumn now, @Nullable ZoneId zone) {
         Column old = columnOf(before);
         Column fresh = column(now, textColumns);
         Optional<FormerColumn> former = Widenings.between(before, old.type(), now, fresh.type(), zone)

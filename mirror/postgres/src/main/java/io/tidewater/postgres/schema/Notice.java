@@ -3,14 +3,18 @@ package io.tidewater.postgres.schema;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceView;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A message that an event trigger or capture wrote to the log, where it stands in commit order. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
@@ -68,6 +72,14 @@ public sealed interface Notice {
                 Set<Long> locked,
                 Map<Long, Long> files) {
             this(oid, table, defaults, emptyLeaves, locked, files, Set.of(), Optional.empty(), Map.of());
+        }
+
+        @Nullable
+        ZoneId zoneOf(String column, ZoneDatabase known) {
+            return Optional.ofNullable(zones.get(column))
+                    .flatMap(name -> TimeZones.ofSetting(name, known))
+                    .map(ZoneDatabase::selfContained)
+                    .orElse(null);
         }
 
         public Described of(SourceTable other) {

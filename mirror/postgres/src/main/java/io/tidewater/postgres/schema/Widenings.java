@@ -1,7 +1,5 @@
 package io.tidewater.postgres.schema;
 
-import io.tidewater.pgsql.codec.TimeZones;
-import io.tidewater.pgsql.codec.ZoneHistory;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.schema.ColumnType;
@@ -28,7 +26,7 @@ final class Widenings {
      * @param zone the one that the cast went by, if that is known
      */
     static Optional<Conversion> between(
-            SourceColumn before, ColumnType held, SourceColumn now, ColumnType toHold, @Nullable String zone) {
+            SourceColumn before, ColumnType held, SourceColumn now, ColumnType toHold, @Nullable ZoneId zone) {
         DataType from = before.dataType();
         DataType to = now.dataType();
         boolean wasText = held.kind() == ColumnType.Kind.OTHER;
@@ -47,7 +45,7 @@ final class Widenings {
         }
         if (zone != null && before.isTimestamp() && now.isTimestamp() && from.base() != to.base()) {
             Kind kind = to.base() == PgType.TIMESTAMP ? Kind.WALL_CLOCK : Kind.INSTANT;
-            return findZone(zone).filter(_ -> keepsSeconds(from, to)).map(found -> new Conversion(kind, AS_IS, found));
+            return Optional.of(new Conversion(kind, AS_IS, zone)).filter(_ -> keepsSeconds(from, to));
         }
         boolean printsAlike = (before.type() == now.type() && !to.hasModifier())
                 || ((from.base().isArray() && to.base().isArray())
@@ -56,15 +54,6 @@ final class Widenings {
         return (staysText && printsAlike) || (before.isEnum() && holdsAnyText(to))
                 ? of(Kind.SAME, AS_IS)
                 : Optional.empty();
-    }
-
-    /** A conversion cannot refuse a value, so the zone's whole history must be known. */
-    private static Optional<ZoneId> findZone(String name) {
-        try {
-            return Optional.of(TimeZones.ofSetting(name)).filter(ZoneHistory::isKnown);
-        } catch (IllegalArgumentException _) {
-            return Optional.empty();
-        }
     }
 
     /** For two types of time. The upper half of an interval's modifier says which fields it has. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Json;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,7 +41,9 @@ class ReleasedDescriptionTest {
 
     private static Optional<MirroredTable> alter(MirroredTable table, SourceTable now) {
         return table.altered(
-                now, new Notice.Described(now.oid(), Optional.of(now), Map.of(), Set.of(), Set.of(), Map.of()));
+                now,
+                new Notice.Described(now.oid(), Optional.of(now), Map.of(), Set.of(), Set.of(), Map.of()),
+                ZoneDatabase.BUILT_IN);
     }
 
     private static MirroredTable mirrored(SourceTable source) {

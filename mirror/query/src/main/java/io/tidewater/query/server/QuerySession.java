@@ -5,7 +5,6 @@ import io.tidewater.dialect.Translator;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
-import io.tidewater.pgsql.codec.TimeZones;
 import io.tidewater.pgsql.lexer.LiteralRules;
 import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgsql.type.Field;
@@ -197,7 +196,7 @@ final class QuerySession implements Session {
     @Override
     public @Nullable String show(String name) {
         if (name.equalsIgnoreCase("tidewater.timezone_release")) {
-            return TimeZones.release();
+            return client.settings().state().zones().release();
         }
         if (name.equalsIgnoreCase("lc_collate") || name.equalsIgnoreCase("lc_ctype")) {
             SourceServer server = runner.sourceServer();

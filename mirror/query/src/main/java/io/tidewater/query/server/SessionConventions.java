@@ -11,6 +11,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceServer;
+import io.tidewater.table.schema.SourceZones;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -57,7 +58,7 @@ final class SessionConventions {
                 overrides = defaults.overridesFor(role);
                 generation++;
             }
-            client.settings().inherit(defaults.server(), overrides);
+            client.settings().inherit(defaults.server(), overrides, SourceZones.of(database));
             meaning = null;
         });
     }

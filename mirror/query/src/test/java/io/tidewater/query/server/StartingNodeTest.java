@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.table.schema.Attributes;
@@ -94,7 +95,7 @@ class StartingNodeTest {
         settings.reportChanges(reported::put);
         assertThat(reported).containsKey(name);
 
-        settings.inherit(Map.of(name, ofSource), Map.of());
+        settings.inherit(Map.of(name, ofSource), Map.of(), ZoneDatabase.BUILT_IN);
         settings.markProvisional(false);
         settings.set(name, other, false);
         settings.set(name, reported.get(name), false);

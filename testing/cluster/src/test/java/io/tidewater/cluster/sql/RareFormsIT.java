@@ -416,13 +416,34 @@ class RareFormsIT {
     }
 
     @Test
-    void aZoneWhoseEarlyHistoryIsUnknownInventsNoOldEntry() throws SQLException {
+    void anOldEntryIsConvertedByTheSourcesHistoryOfAZone() throws SQLException {
         change("CREATE TABLE births (id int PRIMARY KEY, born timestamp); INSERT INTO births VALUES (1, '1935-07-01')");
         change("SET TimeZone = 'Europe/Amsterdam'; ALTER TABLE births ALTER born TYPE timestamptz");
         awaitReadable("births");
 
-        assertThat(rows(live, "SELECT count(*), count(born) FROM \"births$changes\" WHERE _op = 'insert'"))
-                .containsExactly("1|0");
+        assertThat(rows(live, "SELECT extract(epoch FROM born) FROM \"births$changes\" WHERE _op = 'insert'"))
+                .isEqualTo(rows(source, "SELECT extract(epoch FROM born) FROM births"));
+    }
+
+    @Test
+    void everyUseOfAZoneFollowsTheSourcesRules() throws SQLException {
+        String times =
+                " FROM unnest('{1935-07-01 12:00Z,1960-07-01 23:30Z,2026-12-01 07:30Z,2500-01-01 07:30Z}'::timestamptz[]) at";
+        for (String zone : List.of("America/Vancouver", "europe/amsterdam", "EET", "Africa/Casablanca")) {
+            onBoth("SET TimeZone = 'GMT'");
+            assertSame(
+                    "SELECT to_char(at, 'TZ'), at AT TIME ZONE '%1$s', date_trunc('day', at, '%1$s')".formatted(zone)
+                            + times,
+                    "SELECT at AT TIME ZONE z, (at::timestamp || ' ' || z)::timestamptz" + times
+                            + ", unnest(ARRAY['%s', 'UTC']) z ORDER BY at, z = 'UTC'".formatted(zone),
+                    "SELECT timestamptz '2026-12-01 %1$s', make_timestamptz(1935, 7, 1, 0, 0, 0, '%1$s')"
+                            .formatted(zone));
+            onBoth("SET TimeZone = '%s'".formatted(zone));
+            assertSame(
+                    "SELECT at, at::date, at + interval '5 months', date_trunc('month', at), to_char(at, 'HH24 OF')"
+                            + times,
+                    "SELECT timestamptz '2026-12-01', current_setting('TimeZone')");
+        }
     }
 
     @Test
