@@ -9,9 +9,10 @@ import io.tidewater.dialect.function.ConventionRules;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.pushdown.ExactConditions;
 import io.tidewater.dialect.pushdown.Pushdown;
 import io.tidewater.dialect.pushdown.ScanHints;
+import io.tidewater.dialect.rewrite.Rewrites;
+import io.tidewater.dialect.rewrite.ScanFilters;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
@@ -20,7 +21,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,7 @@ public final class Translator {
             Analysis.Result query = Analysis.of(
                     Parser.query(request.sql()), request.parameterOids(), request.conventions(), request.catalog());
             return write(
-                    query.plan(),
+                    Rewrites.apply(query.plan()),
                     query.parameterTypes(),
                     query.columns(),
                     query.guarded(),
@@ -116,45 +116,26 @@ public final class Translator {
             List<Relation> guarded,
             Predicate<Relation.Table> appliesFilters,
             int attempt) {
-        var exact = new ExactConditions(appliesFilters);
-        var writer = new PlanWriter(plan, attempt, Set.of(), exact::takeFrom);
-        String sql = writer.whole();
-        Set<Plan.Select> repeated = writer.repeatedIn(sql);
-        if (!repeated.isEmpty()) {
-            exact = new ExactConditions(appliesFilters);
-            writer = new PlanWriter(plan, attempt, repeated, exact::takeFrom);
-            sql = writer.whole();
-        }
-        return translation(plan, sql, writer, exact, parameterTypes, columns, guarded);
-    }
-
-    private static Translation translation(
-            Plan.Select plan,
-            String sql,
-            PlanWriter writer,
-            ExactConditions exact,
-            List<SqlType> parameterTypes,
-            List<ResultColumn> columns,
-            List<Relation> guarded) {
-        List<Plan.Scan> scans = writer.scans();
-        List<ScanHints> hints = Pushdown.of(plan, scans);
-        exact.addTo(scans, hints);
+        PlanWriter.Written written = PlanWriter.write(ScanFilters.apply(plan, appliesFilters), attempt);
+        List<PlanWriter.Read> scans = written.scans();
+        List<ScanHints> hints =
+                Pushdown.of(plan, scans.stream().map(PlanWriter.Read::scan).toList());
         List<ScanPlan> scanPlans = IntStream.range(0, scans.size())
                 .mapToObj(i -> new ScanPlan(
                         i,
-                        scans.get(i).table(),
-                        writer.outputs(scans.get(i)),
+                        scans.get(i).scan().table(),
+                        scans.get(i).outputs(),
                         hints.get(i).semiJoins()))
                 .toList();
-        List<Expr> parameters = writer.parameters();
+        List<Expr> parameters = written.parameters();
         return new Translation(
                 plan,
-                sql,
+                written.sql(),
                 parameterTypes,
                 columns,
                 scanPlans,
                 guarded,
-                writer.isVolatile(),
+                written.isVolatile(),
                 execution -> bind(Evaluator.of(execution), parameters, hints));
     }
 

@@ -19,6 +19,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -516,6 +517,13 @@ class DifferentialTest {
                 .isInstanceOfSatisfying(
                         Answer.Failure.class,
                         failure -> assertThat(failure.sqlState()).isEqualTo("54001"));
+    }
+
+    @Test
+    void conditionsAboveOuterJoinsKeepTheirAnswers() throws SQLException {
+        List<Probe> queries = OuterJoinQueries.drawn(new Random(1), 400);
+
+        assertThat(compare("outer-joins", queries, "UTC", 0).same()).isEqualTo(queries.size());
     }
 
     @Test

@@ -7,6 +7,7 @@ import static io.tidewater.dialect.SmallCatalog.NOTE;
 import static io.tidewater.dialect.SmallCatalog.OWNER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.table.filter.Filter;
@@ -33,6 +34,11 @@ class PushdownTest {
                 "SELECT * FROM a, b WHERE a.owner = b.id AND a.owner = 7",
                 "SELECT * FROM a LEFT JOIN b ON b.id = a.id WHERE a.id = 7",
                 "SELECT * FROM a LEFT JOIN b ON b.id = 7",
+                "SELECT * FROM b LEFT JOIN a ON a.id = b.id WHERE a.id = 7",
+                "SELECT * FROM a FULL JOIN b ON a.id = b.id WHERE a.id = 7",
+                "SELECT * FROM (SELECT a.id, b.note FROM b LEFT JOIN a ON a.id = b.id) v WHERE id = 7",
+                "WITH v AS (SELECT a.id, count(*) FROM b LEFT JOIN a ON a.id = b.id GROUP BY 1) SELECT * FROM v WHERE id = 7",
+                "SELECT * FROM b WHERE id = (SELECT max(id) FROM a WHERE id = 7)",
                 "SELECT * FROM a WHERE id = 7 AND NOT EXISTS (SELECT FROM b WHERE b.id = a.id)",
                 "SELECT * FROM b WHERE id IN (SELECT id FROM a WHERE id = 7)",
                 "SELECT (SELECT sum(amount) FROM b WHERE b.id = a.id) FROM a WHERE id = 7",
@@ -52,6 +58,12 @@ class PushdownTest {
             strings = {
                 "SELECT * FROM b LEFT JOIN a ON a.id = b.id AND b.id = 7",
                 "SELECT * FROM a LEFT JOIN b USING (owner) WHERE b.id IS NULL",
+                "SELECT * FROM b LEFT JOIN a ON a.id = b.id AND a.id = 7 WHERE a.owner = 1 OR b.owner = 1",
+                "SELECT * FROM b LEFT JOIN a ON a.id = b.id AND a.id = 7 WHERE coalesce(a.owner, 1) = 1",
+                "SELECT * FROM b LEFT JOIN a ON a.id = b.id AND a.id = 7 WHERE NOT a.owner = ANY('{}')",
+                "SELECT * FROM (SELECT a.id FROM b LEFT JOIN a ON a.id = b.id AND a.id = 7 LIMIT 3) v WHERE id > 0",
+                "SELECT * FROM (SELECT a.id, count(*) OVER () FROM b LEFT JOIN a ON a.id = b.id AND a.id = 7) v WHERE id > 0",
+                "SELECT * FROM (SELECT a.id, count(*) FROM b LEFT JOIN a ON a.id = b.id AND a.id = 7 GROUP BY ROLLUP (1)) v WHERE count > 0",
                 "SELECT * FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.id = b.id AND a.id = 7)",
                 "SELECT * FROM (SELECT id FROM b LIMIT 5) t WHERE id = 7",
                 "SELECT * FROM b WHERE at AT TIME ZONE note = '2024-01-01'",
@@ -65,6 +77,35 @@ class PushdownTest {
             })
     void aConditionThatWouldChangeTheAnswerDoesNot(String sql) {
         assertThat(bounds(sql, "b").filter()).isEqualTo(Filter.TRUE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM b LEFT JOIN a ON a.id = b.id WHERE a.owner = 5",
+                "SELECT * FROM a RIGHT JOIN b ON a.id = b.id WHERE a.owner IN (5, 6) OR upper(a.note) = 'X'",
+                "SELECT * FROM b WHERE id = (SELECT id FROM a WHERE owner = 5 ORDER BY at DESC LIMIT 1 OFFSET 2)",
+                "SELECT * FROM b WHERE (SELECT min(id) FROM a WHERE owner = 5) = id"
+            })
+    void theRowsOfOneTableNarrowTheScanOfAnother(String sql) {
+        assertThat(semiJoinsOfB(sql))
+                .extracting(SemiJoin::columnId, SemiJoin::otherColumnId)
+                .containsExactly(tuple(ID, ID));
+    }
+
+    @Test
+    void aSubqueryNarrowsAScanOnlyIfItCannotFailForASecondRow() {
+        assertThat(semiJoinsOfB("SELECT * FROM b WHERE id = (SELECT owner FROM a WHERE id = 5)"))
+                .hasSize(1);
+        assertThat(semiJoinsOfB("SELECT * FROM b WHERE id = (SELECT id FROM a WHERE owner = 5)"))
+                .isEmpty();
+    }
+
+    private static List<SemiJoin> semiJoinsOfB(String sql) {
+        return SmallCatalog.translate(sql).scans().stream()
+                .filter(scan -> scan.table().name().equals("b"))
+                .flatMap(scan -> scan.semiJoins().stream())
+                .toList();
     }
 
     @Test

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,37 +32,48 @@ public final class PlanWriter {
     private final RepeatedSubqueries subqueries = new RepeatedSubqueries();
     private final OuterValues outerValues = new OuterValues();
 
-    private final BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine;
     private final Plan.Select statement;
     private final int attempt;
     private final Set<Plan.Select> repeated;
     private int joins;
 
     /**
-     * @param attempt see {@link Prefixes}
-     * @param repeated what {@link #repeatedIn} gave for an earlier writing of the statement
-     * @param leftToEngine given a FROM and its WHERE, returns the conjuncts that no scan takes over
+     * A statement in DuckDB's SQL.
+     *
+     * @param scans those that it reads, by their index, each with the columns that it must deliver
+     * @param parameters what its {@code $1}, {@code $2} and so on stand for
      */
-    public PlanWriter(
-            Plan.Select statement,
-            int attempt,
-            Set<Plan.Select> repeated,
-            BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine) {
+    public record Written(String sql, List<Read> scans, List<Expr> parameters, boolean isVolatile) {}
+
+    public record Read(Plan.Scan scan, List<ScanPlan.Output> outputs) {}
+
+    /** @param repeated the subqueries whose copies could disagree in an earlier writing of the statement */
+    private PlanWriter(Plan.Select statement, int attempt, Set<Plan.Select> repeated) {
         this.repeated = repeated;
         this.statement = statement;
         this.attempt = attempt;
-        this.leftToEngine = leftToEngine;
     }
 
-    /** The statement with all its outputs, in order. */
-    public String whole() {
+    /**
+     * The statement with all its outputs, in order.
+     *
+     * @param attempt see {@link Prefixes}
+     */
+    public static Written write(Plan.Select statement, int attempt) {
+        var first = new PlanWriter(statement, attempt, Set.of());
+        Written written = first.whole();
+        Set<Plan.Select> repeated = first.subqueries.in(written.sql);
+        return repeated.isEmpty() ? written : new PlanWriter(statement, attempt, repeated).whole();
+    }
+
+    private Written whole() {
         String body = withAllOutputs(statement);
-        return commonTables.with(statement) + body;
-    }
-
-    /** The subqueries whose copies could disagree, unless the statement is written again with that in mind. */
-    public Set<Plan.Select> repeatedIn(String whole) {
-        return subqueries.in(whole);
+        String sql = commonTables.with(statement) + body;
+        return new Written(
+                sql,
+                scans.stream().map(scan -> new Read(scan, outputs(scan))).toList(),
+                expressions.parameters(),
+                expressions.sawVolatile());
     }
 
     private String withAllOutputs(Plan.Select query) {
@@ -71,25 +81,11 @@ public final class PlanWriter {
         return query(query);
     }
 
-    /** The scans that were written, by their index. */
-    public List<Plan.Scan> scans() {
-        return List.copyOf(scans);
-    }
-
-    public List<ScanPlan.Output> outputs(Plan.Scan scan) {
+    private List<ScanPlan.Output> outputs(Plan.Scan scan) {
         return scan.slots().stream()
                 .filter(used::containsKey)
                 .map(slot -> new ScanPlan.Output(scan.column(slot), use(slot)))
                 .toList();
-    }
-
-    /** What the engine's {@code $1}, {@code $2} and so on stand for. */
-    public List<Expr> parameters() {
-        return expressions.parameters();
-    }
-
-    public boolean isVolatile() {
-        return expressions.sawVolatile();
     }
 
     String use(Slot slot) {
@@ -256,7 +252,7 @@ public final class PlanWriter {
     }
 
     private String rows(Plan from, List<Expr> where) {
-        String test = expressions.conditions(leftToEngine.apply(from, where));
+        String test = expressions.conditions(where);
         if (!test.isEmpty() && commonTables.streamsRecursion(from)) {
             return promptly(test, item(from));
         }

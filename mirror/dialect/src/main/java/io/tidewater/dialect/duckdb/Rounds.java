@@ -99,6 +99,7 @@ final class Rounds {
 
     private static boolean canDropRows(Plan step) {
         return step instanceof Plan.Join
+                || (step instanceof Plan.Scan scan && !scan.filter().isEmpty())
                 || (step instanceof Plan.Select select && (!select.where().isEmpty() || has(select, Core::returnsSet)));
     }
 

@@ -25,6 +25,17 @@ public final class CommonTable {
         recursive = true;
     }
 
+    CommonTable copy() {
+        var copy = new CommonTable(plan, materialized);
+        copy.recursive = recursive;
+        copy.references = references;
+        return copy;
+    }
+
+    void replacePlan(Plan rewritten) {
+        plan = rewritten;
+    }
+
     public Plan.Reference refer() {
         references++;
         return new Plan.Reference(

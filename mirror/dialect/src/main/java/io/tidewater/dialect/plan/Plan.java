@@ -91,8 +91,25 @@ public sealed interface Plan {
         return !outerSlots().isEmpty();
     }
 
-    /** Its slots are the table's columns as a scan delivers them. */
-    record Scan(Relation.Table table, List<Slot> slots) implements Plan {
+    /**
+     * Its slots are the table's columns as a scan delivers them.
+     *
+     * @param filter conditions that the scan tests itself, exactly. Only the last pass before a plan runs puts any here.
+     */
+    record Scan(Relation.Table table, List<Slot> slots, List<Expr> filter) implements Plan {
+        public Scan(Relation.Table table, List<Slot> slots) {
+            this(table, slots, List.of());
+        }
+
+        public Scan filtered(List<Expr> conditions) {
+            return new Scan(table, slots, conditions);
+        }
+
+        @Override
+        public List<Expr> expressions() {
+            return filter;
+        }
+
         public Relation.Attribute column(Slot slot) {
             return table.columns().get(slots.indexOf(slot));
         }
@@ -224,6 +241,10 @@ public sealed interface Plan {
 
         public Select reading(Plan other) {
             return new Select(with, other, where, outputs, arrangement);
+        }
+
+        public Select filtered(List<Expr> conditions) {
+            return new Select(with, from, conditions, outputs, arrangement);
         }
 
         public Select projecting(List<Projection> others) {

@@ -35,6 +35,15 @@ final class ConditionReader {
             return Optional.empty();
         }
 
+        /** The expression without the operations around it that keep its value. */
+        static Expr unchanged(Expr expression) {
+            return expression instanceof Call call
+                            && call.children().size() == 1
+                            && Drift.NONE.equals(call.operation().drift())
+                    ? unchanged(call.argument(0))
+                    : expression;
+        }
+
         /** The slot whose very value the expression has. */
         static Optional<Slot> exactly(Expr expression) {
             return of(expression)

@@ -28,6 +28,7 @@ public final class Pushdown {
     private record Fact(Slot slot, Condition condition) {}
 
     private static final int MAX_UNITED_TERMS = 256;
+    private static final Set<String> PICKING = Set.of("min", "max");
 
     private final List<Plan.Scan> scans;
     private final Map<Slot, Integer> scanOf = new HashMap<>();
@@ -49,20 +50,26 @@ public final class Pushdown {
         this.step = plan;
         this.windowed = new WindowedSlots(plan);
         windowed.forEach(flow::feeds);
-        this.scans = scans;
+        this.scans = scans.stream().map(scan -> scan.filtered(List.of())).toList();
         for (Plan.Scan scan : scans) {
             scan.slots().forEach(slot -> scanOf.put(slot, hints.size()));
             hints.add(new ScanHints(scan));
         }
     }
 
-    /** The hints for each of the scans, in their order. */
+    /**
+     * The hints for each of the scans, in their order.
+     *
+     * @param plan before any of its conditions have moved into its scans
+     * @param scans those that will run, with the conditions that they have taken over
+     */
     public static List<ScanHints> of(Plan plan, List<Plan.Scan> scans) {
         var pushdown = new Pushdown(plan, scans);
         plan.walk(pushdown::visit);
         pushdown.step = plan;
         plan.commonTables().reversed().forEach(pushdown::unite);
         pushdown.spread();
+        pushdown.hints.forEach(ScanHints::addFilter);
         return List.copyOf(pushdown.hints);
     }
 
@@ -88,6 +95,7 @@ public final class Pushdown {
                                 flow.passesDown(here(key.slot()), here(input));
                             }
                         }));
+                grouping.aggregates().forEach(this::pick);
             }
             case Plan.Join join -> {
                 List<Plan> sides = new ArrayList<>();
@@ -102,6 +110,15 @@ public final class Pushdown {
             case Plan.Combination combination -> arms.addAll(combination.inputs());
             case Plan.Reference reference -> refer(reference);
             case Plan.Scan _, Plan.Values _, Plan.Series _ -> {}
+        }
+    }
+
+    /** The least or the greatest value is one of the values. */
+    private void pick(Projection total) {
+        if (total.value() instanceof Aggregate call
+                && PICKING.contains(call.function())
+                && call.arguments().size() == 1) {
+            Origin.exactly(call.arguments().getFirst()).ifPresent(input -> flow.feeds(here(input), here(total.slot())));
         }
     }
 
@@ -152,8 +169,8 @@ public final class Pushdown {
     }
 
     private void equate(Expr first, Expr second, Set<Slot> prunable) {
-        Origin.exactly(first)
-                .ifPresent(left -> Origin.exactly(second).ifPresent(right -> {
+        valueOf(first)
+                .ifPresent(left -> valueOf(second).ifPresent(right -> {
                     if (prunable.contains(right)) {
                         flow.matches(here(left), here(right));
                     }
@@ -161,6 +178,30 @@ public final class Pushdown {
                         flow.matches(here(right), here(left));
                     }
                 }));
+    }
+
+    /** The slot that has the expression's value: one of the row, or the column of a subquery. */
+    private static Optional<Slot> valueOf(Expr expression) {
+        return Origin.unchanged(expression) instanceof Expr.Subquery subquery
+                ? Optional.of(subquery.query())
+                        // A second row is an error, which would go unseen if no row were left to compare with it.
+                        .filter(query -> subquery.form() == Expr.Subquery.Form.SCALAR
+                                && (query.hasAtMostOneRow() || readsOneKey(query)))
+                        .map(query -> query.slots().getFirst())
+                : Origin.exactly(expression);
+    }
+
+    private static boolean readsOneKey(Plan.Select query) {
+        return query.from() instanceof Plan.Scan scan
+                && query.expressions().stream().noneMatch(Core::returnsSet)
+                && ScanConditions.coversKey(
+                        scan,
+                        query.where().stream()
+                                .flatMap(test -> test.slots().stream()
+                                        .filter(slot ->
+                                                scan.slots().contains(slot) && KeyFilter.fixes(scan, slot, test)))
+                                .map(Expr.class::cast)
+                                .toList());
     }
 
     /** The rows of {@code own} matter only where the subquery finds a partner for them. */

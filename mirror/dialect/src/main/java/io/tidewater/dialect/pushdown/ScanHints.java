@@ -32,6 +32,12 @@ public final class ScanHints {
         this.scan = scan;
     }
 
+    /** Nothing else tests these conditions. */
+    void addFilter() {
+        var reader = new ConditionReader(scan.slots());
+        scan.filter().forEach(conjunct -> add(reader.read(conjunct)));
+    }
+
     void add(Condition condition) {
         entries.add(new Entry(condition, null));
     }

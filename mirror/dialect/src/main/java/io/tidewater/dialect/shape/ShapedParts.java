@@ -3,30 +3,24 @@ package io.tidewater.dialect.shape;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.plan.CommonTable;
-import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.PlanMapper;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.SqlType;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * A query that has no shape as a whole, taken apart into the largest subqueries that have one, and the rest. The engine runs
  * the rest, over the few rows that those give.
  */
-public final class ShapedParts {
+public final class ShapedParts extends PlanMapper {
     private static final int MAX_PARTS = 16;
 
     /** @param table stands for its rows in the rest, with each value in its {@linkplain Carriers carrier} */
     public record Part(Plan.Select query, Relation.Table table) {}
 
-    private final Map<Plan, Plan> rewritten = new HashMap<>();
-    private final Map<CommonTable, CommonTable> commonTables = new HashMap<>();
     private final List<Part> parts = new ArrayList<>();
     private final Plan.Select rest;
 
@@ -49,14 +43,15 @@ public final class ShapedParts {
         return rest;
     }
 
-    /** A subquery may stand in several places, and must remain one. */
-    private Plan rewrite(Plan plan) {
-        Plan known = rewritten.get(plan);
-        if (known == null) {
-            known = asPart(plan).orElseGet(() -> within(plan));
-            rewritten.put(plan, known);
-        }
-        return known;
+    @Override
+    protected Plan replace(Plan step) {
+        return asPart(step).orElseGet(() -> within(step));
+    }
+
+    /** Leaves out those that only parts read. */
+    @Override
+    protected List<CommonTable> with(List<CommonTable> tables) {
+        return super.with(tables.stream().filter(this::hasMet).toList());
     }
 
     private Optional<Plan> asPart(Plan plan) {
@@ -112,78 +107,5 @@ public final class ShapedParts {
             case TIMESTAMP -> SqlType.TIMESTAMP;
             default -> SqlType.TEXT;
         };
-    }
-
-    private Plan within(Plan plan) {
-        return switch (plan) {
-            case Plan.Scan _ -> plan;
-            case Plan.Select select -> within(select);
-            case Plan.Join join ->
-                new Plan.Join(join.type(), rewrite(join.left()), rewrite(join.right()), all(join.on()));
-            case Plan.Values values ->
-                new Plan.Values(
-                        values.slots(), values.rows().stream().map(this::all).toList());
-            case Plan.Series series -> new Plan.Series(series.slot(), all(series.expressions()));
-            case Plan.Combination both ->
-                new Plan.Combination(both.operator(), both.all(), (Plan.Select) rewrite(both.left()), (Plan.Select)
-                        rewrite(both.right()));
-            case Plan.Reference reference -> refer(reference);
-            case Plan.Grouping grouping ->
-                new Plan.Grouping(
-                        rewrite(grouping.from()),
-                        all(grouping.where()),
-                        projections(grouping.keys()),
-                        grouping.sets(),
-                        projections(grouping.aggregates()));
-        };
-    }
-
-    private Plan.Select within(Plan.Select select) {
-        Plan from = rewrite(select.from());
-        List<Expr> where = all(select.where());
-        List<Plan.Projection> outputs = projections(select.outputs());
-        Plan.Arrangement old = select.arrangement();
-        var arrangement = new Plan.Arrangement(
-                all(old.distinctOn()),
-                SortKey.map(old.order(), this::one),
-                one(old.limit()),
-                one(old.offset()),
-                SortKey.map(old.usual(), this::one));
-        // By now it is known which of its common tables anything but a part reads.
-        List<CommonTable> with = select.with().stream()
-                .flatMap(table -> Stream.ofNullable(commonTables.get(table)))
-                .toList();
-        return new Plan.Select(with, from, where, outputs, arrangement);
-    }
-
-    private Plan refer(Plan.Reference reference) {
-        CommonTable table = commonTables.get(reference.table());
-        if (table == null) {
-            table = new CommonTable(
-                    rewrite(reference.table().plan()), reference.table().isShared());
-            commonTables.put(reference.table(), table);
-        }
-        return new Plan.Reference(table.refer().table(), reference.slots());
-    }
-
-    private List<Plan.Projection> projections(List<Plan.Projection> projections) {
-        return projections.stream()
-                .map(each -> new Plan.Projection(each.slot(), one(each.value())))
-                .toList();
-    }
-
-    private List<Expr> all(List<Expr> values) {
-        return values.stream().map(this::one).toList();
-    }
-
-    private Expr one(Expr value) {
-        if (value instanceof Expr.Subquery subquery) {
-            return new Expr.Subquery(
-                    subquery.form(),
-                    (Plan.Select) rewrite(subquery.query()),
-                    one(subquery.operand()),
-                    subquery.comparison());
-        }
-        return value.contains(Expr.Subquery.class::isInstance) ? value.map(this::one) : value;
     }
 }
