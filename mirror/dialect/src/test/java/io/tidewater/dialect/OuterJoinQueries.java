@@ -7,9 +7,7 @@ import java.util.stream.Stream;
 
 /** Chains of joins of every type over the shop's tables, under conditions that may or may not drop their padded rows. */
 final class OuterJoinQueries {
-    private static final String JOINS = """
-            (SELECT * FROM customers WHERE id < 12) c %s JOIN orders o ON o.customer_id = c.id AND o.id %% 3 = 0 \
-            %s JOIN items i ON i.order_id = o.id AND i.qty > 6""";
+
     private static final String COLUMNS = "c.id AS x, o.customer_id AS y, i.qty AS z";
 
     private final Random random;
@@ -26,7 +24,9 @@ final class OuterJoinQueries {
     }
 
     private String query() {
-        String from = " FROM " + JOINS.formatted(joinType(), joinType());
+        String from =
+                " FROM (SELECT * FROM customers WHERE id < 12) c %s JOIN orders o ON o.customer_id = c.id AND o.id %% 3 = 0 %s JOIN items i ON i.order_id = o.id AND i.qty > 6"
+                        .formatted(joinType(), joinType());
         String rows = "SELECT " + COLUMNS + from;
         String inner = pick(
                 rows,

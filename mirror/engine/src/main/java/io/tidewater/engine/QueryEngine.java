@@ -104,7 +104,7 @@ public final class QueryEngine implements AutoCloseable {
                 query);
     }
 
-    /** Rows that a shortcut has computed, unless there is no room to keep them for the client. */
+    /** Rows that Java has computed, unless there is no room to keep them for the client. */
     public Optional<Answer> hold(List<Slot> slots, List<@Nullable Object[]> rows, RunningQuery query) {
         return Work.briefly(() -> Work.ifAffordable(() -> JavaAnswer.held(slots, rows)))
                 .flatMap(held -> unsent.tryReserve(query.user(), held.bytes()).map(held::open));
@@ -123,9 +123,9 @@ public final class QueryEngine implements AutoCloseable {
         return admission.turn(Stage.LOOKUP, query, task);
     }
 
-    /** Plans a job's scans without running it. That can take as long as a scan, so it counts as heavy work. */
-    public void planScans(Job job, RunningQuery query) {
-        lastTurn(query, job.scans());
+    /** Where a job would start now. It plans the scans, which can take as long as a scan and so counts as heavy work. */
+    public Placement place(Job job, RunningQuery query) {
+        return place(job.call(), lastTurn(query, job.scans()));
     }
 
     @Override
@@ -157,30 +157,42 @@ public final class QueryEngine implements AutoCloseable {
         }
     }
 
-    private @Nullable Outcome tryQuickly(Job.Call call, List<Scan> scans, RunningQuery query) {
+    private Placement place(Job.Call call, List<Scan> scans) {
         long rows = scans.stream().mapToLong(Scan::estimatedRows).sum();
         // Few queries are in the heavy lane at once, which bounds what sweeps ask of the store and the heap.
         if (rows > QUICK_INPUT_ROWS
                 || scans.stream().anyMatch(Scan::sweeps)
                 || (rows > PARALLEL_INPUT_ROWS && admission.isHeavyLaneIdle())) {
-            return null;
+            return Placement.HEAVY;
         }
+        return caps.of(call).admits(call) ? Placement.NODE : Placement.WORKER;
+    }
+
+    /** Null if it is for the heavy lane. */
+    private @Nullable Outcome tryQuickly(Job.Call call, List<Scan> scans, RunningQuery query) {
+        return switch (place(call, scans)) {
+            case NODE -> inNode(call, scans, query);
+            case WORKER -> inWorker(call, scans, query);
+            case HEAVY -> null;
+        };
+    }
+
+    private @Nullable Outcome inNode(Job.Call call, List<Scan> scans, RunningQuery query) {
         StringCap cap = caps.of(call);
-        if (cap.admits(call)) {
-            try {
-                return ScopedValue.where(StringCap.CURRENT, cap)
-                        .<@Nullable Outcome, RuntimeException>call(() -> LaneRun.whole(
-                                quick, call, scans.stream().map(ScanSource::new).toList(), query));
-            } catch (RuntimeException e) {
-                if (!cap.isExceeded()) {
-                    throw e;
-                }
-                query.check();
-                if (cap.hasMetHugeString()) {
-                    return null;
-                }
+        try {
+            return ScopedValue.where(StringCap.CURRENT, cap)
+                    .<@Nullable Outcome, RuntimeException>call(() -> LaneRun.whole(
+                            quick, call, scans.stream().map(ScanSource::new).toList(), query));
+        } catch (RuntimeException e) {
+            if (!cap.isExceeded()) {
+                throw e;
             }
+            query.check();
+            return cap.hasMetHugeString() ? null : inWorker(call, scans, query);
         }
+    }
+
+    private @Nullable Outcome inWorker(Job.Call call, List<Scan> scans, RunningQuery query) {
         quickRunsInWorker.increment();
         return workers.run(Order.RUN_QUICK, call, scans, query);
     }

@@ -100,10 +100,16 @@ public final class Statement {
         return kept == null ? plain.get() : kept.answer(question, run, rows -> found.apply(kept, rows), plain);
     }
 
-    /** Whether this run would be answered from a shape, or why not. */
-    public String explain(Run run) {
+    /** Whether a run would be answered from a shape, and in words why or why not. */
+    public record Verdict(boolean answers, String text) {
+        public static Verdict no(String reason) {
+            return new Verdict(false, "no, because " + reason);
+        }
+    }
+
+    public Verdict explain(Run run) {
         if (shape == null) {
-            return "no, because " + obstacle;
+            return Verdict.no(obstacle);
         }
         KeptShape kept;
         try {
@@ -111,13 +117,15 @@ public final class Statement {
             Shape set = withSwitches(shape, switched);
             kept = choose(set, switched, Question.of(set, run.evaluator), run);
         } catch (NoShapeException | PgException e) {
-            return "no, because " + e.getMessage();
+            return Verdict.no(String.valueOf(e.getMessage()));
         }
         if (kept == null) {
-            return "no, because it has too many shapes already";
+            return Verdict.no("it has too many shapes already");
         }
         KeptShape.Report report = kept.report();
-        return report.reason().isEmpty() ? "yes, as shape " + report.id() : "not now, because " + report.reason();
+        return report.reason().isEmpty()
+                ? new Verdict(true, "yes, as shape " + report.id())
+                : new Verdict(false, "not now, because " + report.reason());
     }
 
     public boolean hasShape() {

@@ -35,6 +35,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which queries get a shape, and what ends one. */
 class MaintainedQueriesTest {
@@ -96,10 +98,23 @@ class MaintainedQueriesTest {
         runUntilHit(BY_ACCOUNT);
 
         assertThat(outcome(live, "EXPLAIN " + BY_ACCOUNT, List.of(3)))
+                .contains("Route: maintained")
                 .anyMatch(line -> line.startsWith("Maintained: yes, as shape"));
         assertThat(outcome(
                         live, "SELECT state, hits > 0, bytes > 0, query ~ 'orders' FROM tidewater.shapes", List.of()))
                 .containsExactly("maintained|t|t|t");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT qty FROM orders WHERE id = 3                  | by key
+            SELECT qty, count(*) FROM orders GROUP BY 1          | DuckDB, in the node's quick lane
+            SELECT string_agg(status, ',') FROM orders           | DuckDB, in the worker's quick lane
+            """)
+    void explainNamesTheRoute(String sql, String route) throws SQLException {
+        start(follower, EAGER);
+
+        assertThat(outcome(live, "EXPLAIN " + sql, List.of())).contains("Route: " + route);
     }
 
     @Test

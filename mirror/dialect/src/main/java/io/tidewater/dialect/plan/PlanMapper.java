@@ -12,7 +12,7 @@ import java.util.Map;
  * A step that stands in several places is rewritten once, and so remains one. Slots stay the same.
  */
 public abstract class PlanMapper {
-    private final Map<Plan, Plan> rewritten = new IdentityHashMap<>();
+    private final IdentityHashMap<Plan, Plan> rewritten = new IdentityHashMap<>();
     private final Map<CommonTable, CommonTable> commonTables = new HashMap<>();
 
     /** What takes the place of a step of the original. A select must stay one. {@link #within} goes on below it. */

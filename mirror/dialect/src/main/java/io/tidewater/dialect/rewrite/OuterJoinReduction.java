@@ -17,7 +17,6 @@ import io.tidewater.dialect.value.Footprint;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -46,7 +45,7 @@ final class OuterJoinReduction extends PlanMapper {
         }
     }
 
-    private final Map<Plan.Join, Source.JoinType> types = new IdentityHashMap<>();
+    private final IdentityHashMap<Plan.Join, Source.JoinType> types = new IdentityHashMap<>();
     private final Set<Plan> visitedAlone = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private OuterJoinReduction() {}

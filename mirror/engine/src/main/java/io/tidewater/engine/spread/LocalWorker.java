@@ -40,11 +40,20 @@ public final class LocalWorker implements Worker {
 
     @Override
     public ColumnTotals totals(Split share, Cancellation cancellation) {
+        return totals(runner.get().orElseThrow(NotLoadedException::new), share, cancellation);
+    }
+
+    /** For this node's own scans, which go on if it starts to load the mirror's logs again. */
+    Worker through(SplitRunner loaded) {
+        return (share, cancellation) -> totals(loaded, share, cancellation);
+    }
+
+    private ColumnTotals totals(SplitRunner loaded, Split share, Cancellation cancellation) {
         while (!Uninterruptibles.tryAcquireUninterruptibly(places, CHECK_INTERVAL)) {
             cancellation.check();
         }
         try {
-            SplitRunner loaded = runner.get().orElseThrow(NotLoadedException::new);
+
             shares.increment();
             return process.totals(share, cancellation).orElseGet(() -> loaded.totals(share, cancellation));
         } finally {
@@ -53,7 +62,7 @@ public final class LocalWorker implements Worker {
     }
 
     /** The node is loading the mirror's logs. */
-    public static final class NotLoadedException extends RuntimeException {
+    static final class NotLoadedException extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 }

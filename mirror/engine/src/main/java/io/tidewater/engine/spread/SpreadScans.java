@@ -47,6 +47,9 @@ public final class SpreadScans {
     /** About two seconds' work, of which the first waits for the store are a small part. */
     private static final int MAX_SHARE_GROUPS = 2048;
 
+    /** A split, with what this node runs its shares through. */
+    public record Planned(Split split, SplitRunner runner) {}
+
     private record Share(Split split, CompletableFuture<ColumnTotals> totals) {}
 
     private final LocalWorker local;
@@ -84,12 +87,15 @@ public final class SpreadScans {
     }
 
     /** The request's split, if that is too large for the caches. Any other is best run here, where it is or will be cached. */
-    public Optional<Split> plan(Snapshot snapshot, ScanRequest request) {
+    public Optional<Planned> plan(Snapshot snapshot, ScanRequest request) {
         return local.runner()
-                .flatMap(runner -> Optional.of(snapshot.plan(request)).filter(runner::wouldSweep));
+                .flatMap(runner -> Optional.of(snapshot.plan(request))
+                        .filter(runner::wouldSweep)
+                        .map(split -> new Planned(split, runner)));
     }
 
-    public ColumnTotals totals(Split split, Cancellation cancellation) {
+    public ColumnTotals totals(Planned scan, Cancellation cancellation) {
+        Split split = scan.split;
         long groups = split.rows() / ParquetWriter.ROW_GROUP_ROWS;
         long wanted = (long) SHARES_PER_THREAD * local.threads() * (1 + peers.size());
         // The newest files go first, because they are the first to be replaced and deleted.
@@ -99,7 +105,8 @@ public final class SpreadScans {
         var job = new Job(shares);
         try {
             for (int i = 0; i < local.threads(); i++) {
-                THREADS.newThread(job::workHere).start();
+                THREADS.newThread(() -> job.workHere(local.through(scan.runner)))
+                        .start();
                 peers.forEach(peer -> environment.io().execute(() -> job.workOn(peer)));
             }
             while (!environment.await(job.ended, CHECK_INTERVAL)) {
@@ -113,7 +120,7 @@ public final class SpreadScans {
         return shares.stream().map(share -> share.totals.join()).reduce(sum.empty(), sum::merge);
     }
 
-    private final class Job {
+    private static final class Job {
         final CompletableFuture<?> ended;
         private final Queue<Share> untaken;
         private final Queue<Share> givenAway = new ArrayDeque<>();
@@ -123,10 +130,10 @@ public final class SpreadScans {
             ended = CompletableFuture.allOf(shares.stream().map(Share::totals).toArray(CompletableFuture[]::new));
         }
 
-        void workHere() {
+        void workHere(Worker here) {
             for (Share share; !ended.isDone() && (share = next(false)) != null; ) {
                 try {
-                    run(share, local);
+                    run(share, here);
                 } catch (RuntimeException | Error e) {
                     if (!share.totals.isDone()) {
                         ended.completeExceptionally(e);

@@ -71,6 +71,11 @@ final class BoundQuery {
         requests = plan.requests(binding);
     }
 
+    /** The same run, of a plan that was made from this one's. */
+    BoundQuery with(QueryPlan derived) {
+        return new BoundQuery(derived, scope, execution, running);
+    }
+
     QueryPlan plan() {
         return plan;
     }

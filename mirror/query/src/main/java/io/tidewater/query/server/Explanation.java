@@ -38,7 +38,7 @@ final class Explanation {
 
     /** @param measured null unless the query was run */
     static Result.Rows of(
-            BoundQuery query, String database, String maintained, boolean verbose, @Nullable Measured measured) {
+            BoundQuery query, String database, Router.Description route, boolean verbose, @Nullable Measured measured) {
         var explanation = new Explanation(query);
         Snapshot snapshot = query.scope().snapshotIfRead();
         String read = snapshot == null
@@ -47,7 +47,8 @@ final class Explanation {
         explanation.add(read + "  " + RoughCost.of(query));
         query.plan().lookup().ifPresent(prepared -> explanation.describe(prepared.lookup()));
         query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
-        explanation.add("Maintained: " + maintained);
+        explanation.add("Route: " + route.route());
+        explanation.add("Maintained: " + route.maintained());
         if (verbose) {
             explanation.add("Shared as: " + query.plan().sql().strip());
             explanation.add("Engine SQL: " + query.plan().translation().sql());

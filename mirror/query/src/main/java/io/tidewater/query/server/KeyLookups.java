@@ -22,11 +22,10 @@ import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers each {@link Lookup} straight from its scans, unless its rows prove many or large. */
-record KeyLookups(QueryEngine engine, Counter answered) implements Shortcut {
+/** Answers each {@link Lookup} straight from its scans. */
+record KeyLookups(QueryEngine engine, Counter answered) {
     /** A lookup with the request, still without its filter, for each of its tables. */
     record Prepared(Lookup lookup, List<ScanRequest> requests, List<Slot> outputs) {
         static Optional<Prepared> of(Plan.Select query, RelationNamespace namespace) {
@@ -47,15 +46,13 @@ record KeyLookups(QueryEngine engine, Counter answered) implements Shortcut {
         }
     }
 
-    @Override
-    public Answer answer(BoundQuery query, Supplier<Answer> otherwise) {
-        Optional<Answer> answer = query.plan()
-                .lookup()
-                .flatMap(plan -> engine.lookUp(query.running(), () -> run(plan, query))
-                        .filter(KeyLookups::isSmall)
-                        .map(rows -> JavaAnswer.of(plan.outputs, rows)));
+    /** Empty if its rows are too many or too large. */
+    Optional<Answer> answer(Prepared plan, BoundQuery query) {
+        Optional<Answer> answer = engine.lookUp(query.running(), () -> run(plan, query))
+                .filter(KeyLookups::isSmall)
+                .map(rows -> JavaAnswer.of(plan.outputs, rows));
         answer.ifPresent(_ -> answered.increment());
-        return answer.orElseGet(otherwise);
+        return answer;
     }
 
     private static Optional<List<@Nullable Object[]>> run(Prepared plan, BoundQuery query) {

@@ -38,15 +38,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers recurring queries from their shapes. */
-final class MaintainedAnswers implements Shortcut {
+final class MaintainedAnswers {
     /** A part with more rows than this is left to the engine, which may not need them all. */
     private static final int MAX_HANDED_ROWS = 100_000;
 
-    private record Part(Statement statement, QueryPlan plan, Relation.Table table) {}
+    record Part(Statement statement, QueryPlan plan, Relation.Table table) {}
 
     /** @param rest null if the query has no parts that have shapes, or has a shape as a whole */
-    private record Form(
-            Statement whole, List<Part> parts, @Nullable QueryPlan rest) {}
+    record Form(Statement whole, List<Part> parts, @Nullable QueryPlan rest) {}
 
     private final MaintainedQueries shapes;
     private final QueryEngine engine;
@@ -87,12 +86,16 @@ final class MaintainedAnswers implements Shortcut {
         }
     }
 
-    @Override
-    public Answer answer(BoundQuery query, Supplier<Answer> otherwise) {
-        if (query.plan().isFirstRun() || !isEligible(query.plan())) {
-            return otherwise.get();
-        }
-        Form form = form(query.plan());
+    /** Empty if neither the query nor any part of it has a shape. */
+    Optional<Form> formOf(QueryPlan plan) {
+        return Optional.of(plan)
+                .filter(this::isEligible)
+                .map(this::form)
+                .filter(form -> form.rest != null || form.whole.hasShape());
+    }
+
+    /** @param otherwise answers the query by scans, and raises whatever error it has */
+    Answer answer(Form form, BoundQuery query, Supplier<Answer> otherwise) {
         if (form.rest != null) {
             return fromParts(query, form.parts, form.rest, otherwise);
         }
@@ -112,9 +115,7 @@ final class MaintainedAnswers implements Shortcut {
     private Answer fromParts(BoundQuery query, List<Part> left, QueryPlan rest, Supplier<Answer> otherwise) {
         if (left.isEmpty()) {
             hits.increment();
-            return engine.run(
-                    new BoundQuery(rest, query.scope(), query.execution(), query.running()).job(false),
-                    query.running());
+            return engine.run(query.with(rest).job(false), query.running());
         }
         Part part = left.getFirst();
         return part.statement.answer(
@@ -151,19 +152,23 @@ final class MaintainedAnswers implements Shortcut {
         return carried;
     }
 
-    String explain(BoundQuery query) {
+    Statement.Verdict explain(BoundQuery query) {
         if (shapes.policy().memoryBytes() == 0) {
-            return "no, because query.maintained_memory is 0";
+            return Statement.Verdict.no("query.maintained_memory is 0");
         }
         if (!isEligible(query.plan())) {
-            return "no, because its answer depends on more than the rows of mirrored tables";
+            return Statement.Verdict.no("its answer depends on more than the rows of mirrored tables");
         }
         Form form = form(explained(query.plan()));
-        return form.rest == null
-                ? form.whole.explain(run(query))
-                : form.parts.stream()
-                        .map(part -> part.statement.explain(run(query)))
-                        .collect(Collectors.joining("; ", "in parts: ", ""));
+        if (form.rest == null) {
+            return form.whole.explain(run(query));
+        }
+        List<Statement.Verdict> parts = form.parts.stream()
+                .map(part -> part.statement.explain(run(query)))
+                .toList();
+        return new Statement.Verdict(
+                parts.stream().allMatch(Statement.Verdict::answers),
+                parts.stream().map(Statement.Verdict::text).collect(Collectors.joining("; ", "in parts: ", "")));
     }
 
     /** The text of an explained query has spaces in place of EXPLAIN, so its runs have a plan of their own. */

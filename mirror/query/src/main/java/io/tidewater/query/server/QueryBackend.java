@@ -43,11 +43,7 @@ public final class QueryBackend implements Backend {
         shared = new Shared(
                 context,
                 mirror,
-                engine,
-                List.of(
-                        new KeyLookups(engine, context.metrics().counter("key_lookups")),
-                        maintained,
-                        new SpreadTotals(context, spread, engine)),
+                new Router(context, engine, maintained, spread),
                 maintained,
                 users,
                 status,

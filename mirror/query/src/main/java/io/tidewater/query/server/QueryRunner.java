@@ -324,7 +324,7 @@ final class QueryRunner implements AutoCloseable {
     }
 
     private QueryRows compute(BoundQuery query, Runnable checkStyle) {
-        Answer answer = attempted(query, () -> answer(query, 0));
+        Answer answer = shared.router().answer(query);
         try {
             Snapshot snapshot = query.scope().snapshotIfRead();
             Runnable announce = snapshot == null
@@ -343,36 +343,14 @@ final class QueryRunner implements AutoCloseable {
         }
     }
 
-    /** Starts the query again for as long as it fails for having read too little of a recursion. */
-    private Answer attempted(BoundQuery query, Supplier<Answer> first) {
-        Supplier<Answer> attempt = first;
-        for (int failed = 1; ; failed++) {
-            try {
-                return attempt.get();
-            } catch (PgException e) {
-                QueryPlan longer = query.plan().again(e, failed).orElseThrow(() -> e);
-                var bound = new BoundQuery(longer, query.scope(), query.execution(), query.running());
-                attempt = () -> shared.engine().run(bound.job(false), query.running());
-            }
-        }
-    }
-
-    /** Offers the query to each shortcut from this one on, and last to the engine. */
-    private Answer answer(BoundQuery query, int shortcut) {
-        return shortcut < shared.shortcuts().size()
-                ? shared.shortcuts().get(shortcut).answer(query, () -> answer(query, shortcut + 1))
-                : shared.engine().run(query.job(true), query.running());
-    }
-
     private Result.Rows explain(BoundQuery query, Command.Explain options) {
         if (!options.analyze()) {
-            shared.engine().planScans(query.job(false), query.running());
-            return Explanation.of(
-                    query, client.database(), shared.maintained().explain(query), options.verbose(), null);
+
+            return Explanation.of(query, client.database(), shared.router().describe(query), options.verbose(), null);
         }
         long start = environment.nanoTime();
         long rows = 0;
-        try (Answer answer = attempted(query, () -> shared.engine().run(query.job(false), query.running()))) {
+        try (Answer answer = shared.router().answerByScans(query)) {
             for (var batch = answer.next(); batch != null; batch = answer.next()) {
                 rows += batch.size();
             }
@@ -381,7 +359,6 @@ final class QueryRunner implements AutoCloseable {
             query.scope().changes().apply();
         }
         var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
-        return Explanation.of(
-                query, client.database(), shared.maintained().explain(query), options.verbose(), measured);
+        return Explanation.of(query, client.database(), shared.router().describe(query), options.verbose(), measured);
     }
 }

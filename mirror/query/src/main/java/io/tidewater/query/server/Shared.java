@@ -2,18 +2,15 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
-import io.tidewater.engine.QueryEngine;
 import io.tidewater.follow.Mirror;
 import io.tidewater.query.warm.Workload;
-import java.util.List;
 import java.util.function.Supplier;
 
 /** What all the sessions of a node share. */
 record Shared(
         NodeContext context,
         Mirror mirror,
-        QueryEngine engine,
-        List<Shortcut> shortcuts,
+        Router router,
         MaintainedAnswers maintained,
         Users users,
         Supplier<ClusterStatus> status,

@@ -14,25 +14,24 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.engine.Answer;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.StoredValues;
-import io.tidewater.engine.spread.LocalWorker;
 import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.split.Predicate;
-import io.tidewater.scan.split.Split;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.vector.LongVector;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Has all query nodes work out the counts, sums and bounds of a scan that is too large for the caches. */
-final class SpreadTotals implements Shortcut {
+final class SpreadTotals {
     private final SpreadScans scans;
     private final QueryEngine engine;
     private final Counter runs;
@@ -45,69 +44,77 @@ final class SpreadTotals implements Shortcut {
         runs = context.metrics().counter("spread_scans");
     }
 
-    @Override
-    public Answer answer(BoundQuery query, Supplier<Answer> otherwise) {
+    Optional<Route> routeOf(BoundQuery query) {
         QueryPlan plan = query.plan();
         PlainTotals form = plan.isRepeatable() && plan.translation().scans().size() == 1
                 ? forms.get(plan, _ -> PlainTotals.of(plan.translation().plan()))
                         .orElse(null)
                 : null;
         if (form == null) {
-            return otherwise.get();
+            return Optional.empty();
         }
-        Evaluator evaluator = Evaluator.of(query.execution());
-        List<Integer> columnIds = form.totals().stream()
-                .flatMap(total -> total.argument().slots().stream())
-                .map(slot -> form.scan().column(slot).id())
-                .distinct()
-                .toList();
         int tableId = Objects.requireNonNull(
                         plan.namespace().mirrored(form.scan().table()))
                 .schema()
                 .id();
         Filter filter;
         try {
-            filter = ScanConditions.filter(form.scan(), form.conditions(), evaluator);
+            filter = ScanConditions.filter(form.scan(), form.conditions(), Evaluator.of(query.execution()));
         } catch (PgException _) {
             // The engine decides whether an operand that fails is needed at all.
-            return otherwise.get();
+            return Optional.empty();
         }
-        Split split = scans.plan(query.scope().snapshot(), ScanRequest.of(tableId, columnIds, filter))
-                .orElse(null);
-        if (split == null
-                || !split.columns().stream().allMatch(column -> column.type().isLong())
-                || split.filter().conditions().anyMatch(SpreadTotals::mayHaveIndex)) {
-            return otherwise.get();
+        return scans.plan(query.scope().snapshot(), ScanRequest.of(tableId, columnIds(form), filter))
+                .filter(scan -> scan.split().columns().stream()
+                                .allMatch(column -> column.type().isLong())
+                        && scan.split().filter().conditions().noneMatch(SpreadTotals::mayHaveIndex))
+                .map(scan -> new Route.Spread(form, scan));
+    }
+
+    Answer answer(Route.Spread route, BoundQuery query) {
+        PlainTotals form = route.totals();
+        return engine.runInJava(
+                query.job(true),
+                query.running(),
+                query.plan().translation().plan().slots(),
+                () -> {
+                    runs.increment();
+                    ColumnTotals totals = scans.totals(route.scan(), query.running());
+                    @Nullable
+                    Object[] row = form.totals().stream()
+                            .map(total -> value(total, form, totals))
+                            .toArray();
+                    return form.finishing()
+                            .apply(Collections.singletonList(row), Evaluator.of(query.execution()))
+                            .values();
+                });
+    }
+
+    private static List<Integer> columnIds(PlainTotals form) {
+        return form.totals().stream()
+                .flatMap(total -> total.argument().slots().stream())
+                .map(slot -> form.scan().column(slot).id())
+                .distinct()
+                .toList();
+    }
+
+    private static long bigint(BigInteger sum) {
+        if (sum.bitLength() >= Long.SIZE) {
+            throw new PgException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range");
         }
-        try {
-            return engine.runInJava(
-                    query.job(true), query.running(), plan.translation().plan().slots(), () -> {
-                        runs.increment();
-                        ColumnTotals totals = scans.totals(split, query.running());
-                        @Nullable
-                        Object[] row = form.totals().stream()
-                                .map(total -> value(total, form, columnIds, totals))
-                                .toArray();
-                        return form.finishing()
-                                .apply(Collections.singletonList(row), evaluator)
-                                .values();
-                    });
-        } catch (ArithmeticException | LocalWorker.NotLoadedException e) {
-            return otherwise.get();
-        }
+        return sum.longValue();
     }
 
     private static boolean mayHaveIndex(Predicate.OnColumn condition) {
         return condition instanceof Predicate.Within within && within.values().listed() >= 0;
     }
 
-    private static @Nullable Object value(
-            Shape.Total total, PlainTotals form, List<Integer> columnIds, ColumnTotals totals) {
+    private static @Nullable Object value(Shape.Total total, PlainTotals form, ColumnTotals totals) {
         if (!(total.argument() instanceof Slot slot)) {
             return totals.rows();
         }
         ColumnTotals.OfColumn column =
-                totals.column(columnIds.indexOf(form.scan().column(slot).id()));
+                totals.column(columnIds(form).indexOf(form.scan().column(slot).id()));
         if (total.fold() != Shape.Fold.COUNT && column.count() == 0) {
             return null;
         }
@@ -119,7 +126,7 @@ final class SpreadTotals implements Shortcut {
                         ? new BigDecimal(
                                 column.sum(),
                                 slot.type().isFixed() ? slot.type().scale() : 0)
-                        : (Object) column.sum().longValueExact();
+                        : (Object) bigint(column.sum());
             case MIN -> StoredValues.read(LongVector.of(column.min()), 0, slot.type());
             case MAX -> StoredValues.read(LongVector.of(column.max()), 0, slot.type());
         };

@@ -44,6 +44,10 @@ class SpreadScanIT {
                 Connection source = cluster.source()) {
             load(source, random);
             compare(cluster, source, random, 6);
+            try (Connection live = cluster.mirrorAfter("live", source)) {
+                assertThat(rows(live, "EXPLAIN SELECT sum(amount) FROM lines"))
+                        .contains("Route: totals on all query nodes");
+            }
             until("the node's process for shares is up", () -> gauge(cluster, "query-1", Gauges.SHARE_CPU_SECONDS) > 0);
             compare(cluster, source, random, 12);
             assertThat(gauge(cluster, "query-1", "share_fetched_bytes_total")).isPositive();
