@@ -43,6 +43,9 @@
 
   <properties>
     <test.forks>1</test.forks>
+    <!-- scripts/test runs the tests of mirror/postgres beside those of the other modules. -->
+    <test.skip.modules>false</test.skip.modules>
+    <test.skip.postgres>false</test.skip.postgres>
     <!-- A hung test fails by name after its limit, even if it ignores interrupts. Its JVM has a limit too, for hangs outside tests. -->
     <test.limit>5m</test.limit>
     <test.cluster.limit>10m</test.cluster.limit>
@@ -414,6 +417,13 @@
           <version>3.5.1</version>
         </plugin>
         <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.5.6</version>
+          <configuration>
+            <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          </configuration>
+        </plugin>
+        <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
         </plugin>
@@ -424,6 +434,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
+          <skip>${test.skip.modules}</skip>
           <forkCount>${test.forks}</forkCount>
           <runOrder>alphabetical</runOrder>
           <forkedProcessTimeoutInSeconds>${test.jvm.seconds}</forkedProcessTimeoutInSeconds>

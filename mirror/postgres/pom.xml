@@ -48,6 +48,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <skip>${test.skip.postgres}</skip>
           <forkCount>${test.databases}</forkCount>
         </configuration>
       </plugin>

@@ -28,7 +28,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.6</version>
         <configuration>
           <forkCount>${test.clusters}</forkCount>
           <!-- Short tests come last in this order, so the forks end together. -->
@@ -38,7 +37,6 @@
             <junit.jupiter.execution.timeout.default>${test.cluster.limit}</junit.jupiter.execution.timeout.default>
             <junit.jupiter.execution.timeout.thread.mode.default>SEPARATE_THREAD</junit.jupiter.execution.timeout.thread.mode.default>
           </systemPropertyVariables>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
         <executions>
           <execution>

@@ -1,12 +1,13 @@
 package io.tidewater.cluster.faults;
 
+import org.junit.jupiter.api.Tag;
+
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.bench.Threads;
 import io.tidewater.cluster.TestCluster;
-import io.tidewater.testkit.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,10 +24,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Limits of time that a starved machine misses. To see that, confine the run to one core with {@code taskset}, and set
- * {@code overload.clients} to thousands.
+ * The promised limits of time under load. {@code scripts/test} runs it after all else, since a starved machine misses them.
+ * To see that, confine the run to one core with {@code taskset}, and set {@code overload.clients} to thousands.
  */
 @SuppressWarnings("NullAway.Init")
+@Tag("alone")
 class OverloadIT {
     private static final int ROWS = 100_000;
     private static final int ROWS_PER_INSERT = 5000;
@@ -61,13 +63,11 @@ class OverloadIT {
     }
 
     @Test
-    @KnownBug(value = "Statements can time out under caches of 1 MB", failsWith = LATE, intermittent = true)
     void scansLargerThanTheCachesEndInTime() {
         assertThat(scanWith(4)).as(LATE).isEmpty();
     }
 
     @Test
-    @KnownBug(value = "An overloaded query node can fall behind", failsWith = LATE, intermittent = true)
     void anOverloadedNodeFollowsTheLog() throws SQLException {
         CompletableFuture<Set<String>> load =
                 CompletableFuture.supplyAsync(() -> scanWith(CLIENTS), Thread.ofPlatform()::start);
@@ -87,10 +87,6 @@ class OverloadIT {
     }
 
     @Test
-    @KnownBug(
-            value = "After a restart of all nodes, live can be over 30 s behind",
-            failsWith = LATE,
-            intermittent = true)
     void liveIsFreshSoonAfterARestartOfAllNodes() throws SQLException {
         cluster.local().killAll();
         Instant restarted = Instant.now();
@@ -132,7 +128,7 @@ class OverloadIT {
         return Duration.between(since, Instant.now());
     }
 
-    /** Any other error is no part of these bugs. The driver gives 08001 when a login takes too long. */
+    /** Overload explains no other error. The driver gives 08001 when a login takes too long. */
     private static String overloadState(SQLException e) {
         assertThat(e.getSQLState()).as("%s", e).matches("57014|57P03|53...|08001");
         return e.getSQLState();
