@@ -5,6 +5,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
+import io.tidewater.objects.CreateRace;
 import io.tidewater.objects.Listing;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.S3ObjectStore;
@@ -15,7 +16,7 @@ import io.tidewater.table.metalog.Metalog;
 public final class Preflight {
     private Preflight() {}
 
-    /** Refuses a bucket or prefix that is not this mirror's. If it does not answer, that is left to the nodes. */
+    /** Refuses a bucket or prefix that is not this mirror's, or cannot hold one. If it does not answer, that is left to the nodes. */
     public static void requireOwnStore(ClusterConfig config) {
         if (config.nodes(Role.STORE).isEmpty()) {
             try (S3ObjectStore store = S3ObjectStore.open(config)) {
@@ -23,6 +24,7 @@ public final class Preflight {
                 if (PostgresMirror.isUsedBy(config)) {
                     PostgresMirror.requireOwnStore(config, store);
                 }
+                requireConditionalCreate(store, config);
             } catch (StoreException e) {
                 System.err.println("The store does not answer: " + e.getMessage());
             }
@@ -62,21 +64,7 @@ public final class Preflight {
         }
     }
 
-    /** Some services that call themselves S3 ignore the condition, and every promise rests on it. */
     private static void requireConditionalCreate(S3ObjectStore store, ClusterConfig config) {
-        String key = "probe-" + config.id();
-        Retries.createUnique(Environment.SYSTEM, store, key, new byte[] {1});
-        Retries.createUnique(Environment.SYSTEM, store, key, new byte[] {2});
-        boolean kept = Retries.call(Environment.SYSTEM, () -> store.get(key))
-                .filter(bytes -> bytes[0] == 1)
-                .isPresent();
-        Retries.call(Environment.SYSTEM, () -> {
-            store.delete(key);
-            return key;
-        });
-        if (!kept) {
-            throw new UserError("%s overwrites objects despite If-None-Match, so it cannot hold a mirror."
-                    .formatted(config.get(Settings.STORE_URL)));
-        }
+        CreateRace.requireOneWinner(Environment.SYSTEM, store, config.get(Settings.STORE_URL));
     }
 }

@@ -9,10 +9,13 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Processes;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
+import io.tidewater.objects.CreateRace;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.objects.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +31,8 @@ public final class NodeHost {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHost.class);
     private static final NodeReport STARTING = new NodeReport(false, false, List.of());
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
+    private static final RetryPolicy UNTIL_ANSWERED =
+            RetryPolicy.doubling(Duration.ofSeconds(1), Duration.ofMinutes(1));
     private static final int FAILED = 1;
 
     private final S3ObjectStore store;
@@ -71,6 +76,9 @@ public final class NodeHost {
         host.register(context.metrics());
         admin.listen(context);
         NodeFolder.claim(context.self());
+        if (context.config().nodes(Role.STORE).isEmpty() && context.self().role() != Role.QUERY) {
+            host.testStore(context);
+        }
         Node node = Roles.start(context, host.store);
         host.node = node;
         Processes.unlinkUnpackedLibraries();
@@ -89,6 +97,21 @@ public final class NodeHost {
             Thread main = Thread.currentThread();
             main.getUncaughtExceptionHandler().uncaughtException(main, e);
         }
+    }
+
+    /** A cluster on several machines never meets the test of {@code up}. The node starts meanwhile, since the store may be away. */
+    private void testStore(NodeContext context) {
+        Thread.ofPlatform()
+                .name("store-test")
+                .daemon()
+                .start(() -> UNTIL_ANSWERED.call(
+                        context.environment(),
+                        () -> {
+                            CreateRace.requireOneWinner(context.environment(), store, context.get(Settings.STORE_URL));
+                            return true;
+                        },
+                        StoreException.class,
+                        _ -> true));
     }
 
     /** It halts, which is as safe as a crash. Closing could wait for the dead thread, and would exit with 0. */
