@@ -79,6 +79,7 @@ final class Ties {
                         : COLLECTING.contains(call.function()) || sumsFloats(call));
     }
 
+    /** Only a statistic's pieces and volatile values are summed as floats. */
     private static boolean sumsFloats(Aggregate call) {
         return call.function().equals("sum") && call.type().kind().isFloat();
     }

@@ -4,9 +4,7 @@ import com.google.common.base.Splitter;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.SortKey;
-import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Moments;
 import io.tidewater.pgsql.SqlState;
@@ -16,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * Aggregates of floats. PostgreSQL rounds after each row, so its answer depends on their order. Where the query fixes
- * that order, or the rows are few enough for the roundings to show, they are collected and its steps are repeated.
+ * that order, or all rows are alike, or a statistic has few enough rows for the roundings to show, its steps are repeated.
+ * Other sums are {@linkplain ExactFloatSums exact}.
  */
 public final class FloatAggregates {
     /** Not the engine's: a window function of an aggregate's name and its arguments, which the analysis must replace. */
@@ -30,6 +29,7 @@ public final class FloatAggregates {
     private FloatAggregates() {}
 
     static void define(FunctionTable table) {
+        ExactFloatSums.define(table);
         table.aggregate("sum(T)").over("float4 float8").by(FloatAggregates::sum);
         table.aggregate("avg(T)").over("float4 float8").by(site -> {
             if (hasGivenOrder(site) || isFolded(site)) {
@@ -37,9 +37,14 @@ public final class FloatAggregates {
             }
             Expr value = site.cast(site.at(0), SqlType.FLOAT8);
             // PostgreSQL also sums the squares, and fails if those overflow.
-            return site.inline("""
-    CASE WHEN $3 & 5 <> 4 OR $2 = 1 THEN ($1 + 0) / $2
-        WHEN "#fail"('0A000', 'avg of floats beyond 1e140 is not supported' || left($3::text, 0)) = '' THEN $1 END""", site.gather("sum", value), site.gather("count", value), traits(site, value));
+            return site.inline(
+                    """
+    CASE WHEN $3 <> $4 OR $2 = 1 THEN ($1 + 0) / $2
+        WHEN "#fail"('0A000', 'avg of floats beyond 1e140 is not supported' || left($3::text, 0)) = '' THEN $1 END""",
+                    site.gather("sum", value),
+                    site.gather("count", value),
+                    ExactFloatSums.traits(site, value),
+                    Expr.integer(ExactFloatSums.HUGE | ExactFloatSums.NOT_MINUS_ZERO));
         });
         for (String names : List.of("var_samp variance", "var_pop", "stddev_samp stddev", "stddev_pop")) {
             table.aggregate(names + "(T)")
@@ -53,15 +58,12 @@ public final class FloatAggregates {
         }
         table.aggregate("regr_count(float8, float8)").by(site -> complete(site).gather("count"));
 
-        table.scalar("#finite(T) bool").over("float4 float8").sql("isfinite($0)");
-        table.scalar("#traits(T) int4")
-                .over("float4 float8")
-                .sql(
-                        "CASE WHEN NOT isfinite($0) THEN 3 WHEN abs($0) > 1e140 THEN 6 WHEN NOT signbit($0) THEN 2 WHEN $0 <= 0 THEN 0 END");
         table.scalar("#sum_float4(text) float4").java((String list) -> Moments.sum(list, true));
         table.scalar("#sum_float8(text) float8").java((String list) -> Moments.sum(list, false));
-        // The engine multiplies a constant by the number of rows, which rounds only once.
-        table.scalar("#in_each_row(E) E").sql("CASE WHEN random() >= 0 THEN $0 END", Operation.Trait.CONDITIONAL);
+        table.scalar("#repeated_sum_float4(float4, int8) float4")
+                .java((Double term, Long count) -> Moments.repeatedSum(term, count, true));
+        table.scalar("#repeated_sum_float8(float8, int8) float8")
+                .java((Double term, Long count) -> Moments.repeatedSum(term, count, false));
         table.scalar("#list_text(any) text").sql("CAST($0 AS VARCHAR)");
         table.scalar("#statistic(text, text, bool) float8")
                 .java((String name, String list, Boolean pairs) ->
@@ -76,32 +78,21 @@ public final class FloatAggregates {
         table.scalar("#doubles(text) float8[]").sql("CAST($0 AS DOUBLE[])");
     }
 
-    /** The engine adds doubles as PostgreSQL does, but in its own order, and adds reals as doubles. */
     private static Expr sum(Site site) {
         Expr value = site.at(0);
-        if (isFolded(site)
-                || (site.clauses().window() != null
-                        && !hasGivenOrder(site)
-                        && value.type().is(Kind.FLOAT4))) {
-            return fold(site, "sum_" + value.type().kind().catalogName(), value.type());
+        String name = "sum_" + value.type().kind().catalogName();
+        if (isFolded(site)) {
+            return fold(site, name, value.type());
+        } else if (hasGivenOrder(site)) {
+            return site.call("#" + name, site.call("#list_text", collected(complete(site), value)));
+        } else if (value.isKnownEarly()) {
+            return site.call("#repeated_" + name, value, site.inline("nullif($1, 0)", site.gather("count", value)));
+        } else if (Choices.isVolatile(value)) {
+            // Each of its pieces would come from another draw, and no second reading can be expected to agree.
+            return site.cast(
+                    AggregateFunctions.total(site, site.cast(value, SqlType.FLOAT8), SqlType.FLOAT8), value.type());
         }
-        boolean inTurn = hasGivenOrder(site) || value.type().is(Kind.FLOAT4);
-
-        Expr sum = inTurn
-                ? site.call(
-                        "#sum_" + value.type().kind().catalogName(),
-                        site.call("#list_text", collected(complete(site), value)))
-                : AggregateFunctions.total(
-                        site, value.isKnownEarly() ? site.call("#in_each_row", value) : value, value.type());
-
-        return site.inline("""
-            CASE WHEN $1 = 0 AND $2 = 0 THEN - abs($1) WHEN $2 & 1 = 1 OR "#finite"($1) THEN $1
-                WHEN "#fail"('22003', 'value out of range: overflow' || left($1::text, 0)) = '' THEN $1 END""", sum, traits(site, value));
-    }
-
-    /** Whether any value is not finite (1), is without a minus (2), or is huge (4). */
-    private static Expr traits(Site site, Expr value) {
-        return site.under(site.clauses().plain()).aggregate("bit_or", SqlType.INT4, site.call("#traits", value));
+        return ExactFloatSums.sum(site);
     }
 
     private static Expr statistic(Site call, String name) {
@@ -271,9 +262,8 @@ public final class FloatAggregates {
         Expr tooMany = site.call(
                 "#fail",
                 Expr.text(SqlState.PROGRAM_LIMIT_EXCEEDED.code()),
-                Expr.text(
-                        "at most %d floats can be taken in order, or summed as real; use double precision without an order"
-                                .formatted(MAX_COLLECTED)));
+                Expr.text("at most %d floats can be taken in order; leave the order out, or cast them to numeric"
+                        .formatted(MAX_COLLECTED)));
         Expr allowed = site.inline(
                 "CASE WHEN $1 > " + MAX_COLLECTED + " THEN $2 = '' ELSE $1 > 0 END",
                 site.under(site.clauses().plain()).gather("count"),

@@ -3,6 +3,7 @@ package io.tidewater.dialect.function;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
@@ -13,6 +14,7 @@ final class WindowFunctions {
     private WindowFunctions() {}
 
     static void define(FunctionTable table) {
+        table.scalar("#in_each_row(E) E").sql("CASE WHEN random() >= 0 THEN $0 END", Operation.Trait.CONDITIONAL);
         for (String name : List.of("row_number", "rank", "dense_rank")) {
             table.window(name + "()").by(site -> site.aggregate(name, SqlType.INT8));
         }

@@ -152,6 +152,26 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
         return sum;
     }
 
+    /** The same for one value so many times. Between two powers of two, all steps but the first add the same, so it leaps. */
+    public static double repeatedSum(double term, long count, boolean real) {
+        double sum = term;
+        double lastStep = 0;
+        for (long left = count - 1; left > 0 && Double.isFinite(sum); left--) {
+            double next = add(sum, term, real);
+            double step = next - sum;
+            if (step == 0) {
+                break;
+            }
+            boolean steady = step == lastStep && Math.getExponent(sum - step) == Math.getExponent(next);
+            double room = (Math.scalb(1.0, Math.getExponent(next)) - Math.abs(next) / 2) / Math.abs(step) * 2;
+            long leap = steady ? Math.clamp((long) room - 2, 0, left - 1) : 0;
+            sum = next + leap * step;
+            left -= leap;
+            lastStep = step;
+        }
+        return sum;
+    }
+
     private static double parse(String number) {
         return Double.parseDouble(inJava(number));
     }
@@ -228,7 +248,7 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
         return Double.isInfinite(sum) ? Double.NaN : sum;
     }
 
-    private static PgException overflow() {
+    public static PgException overflow() {
         return new PgException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
     }
 }

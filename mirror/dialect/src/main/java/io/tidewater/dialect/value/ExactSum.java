@@ -1,0 +1,32 @@
+package io.tidewater.dialect.value;
+
+import java.math.BigInteger;
+
+/**
+ * A sum of finite floats with no rounding, as a whole number of units of 2<sup>exponent</sup>. So its terms may be added in any
+ * order or in parts, and be taken away again.
+ */
+public record ExactSum(BigInteger units, int exponent) {
+    public ExactSum plus(ExactSum other) {
+        if (other.units.signum() == 0) {
+            return this;
+        }
+        int least = Math.min(exponent, other.exponent);
+        return new ExactSum(
+                units.shiftLeft(exponent - least).add(other.units.shiftLeft(other.exponent - least)), least);
+    }
+
+    /**
+     * The nearest float of so many bits, with ties to even, or an infinity beyond the doubles. Sums of such floats that are too
+     * small for all those bits need no rounding.
+     */
+    public double rounded(int precision) {
+        BigInteger size = units.abs();
+        int dropped = Math.max(0, size.bitLength() - precision);
+        long kept = size.shiftRight(dropped).longValueExact();
+        if (dropped > 0 && size.testBit(dropped - 1) && (size.getLowestSetBit() < dropped - 1 || (kept & 1) == 1)) {
+            kept++;
+        }
+        return Math.scalb((double) (units.signum() * kept), exponent + dropped);
+    }
+}
