@@ -1,81 +1,9 @@
 """Reads with PyIceberg or Spark, and prints two JSON lines: what a pinned catalog sees, then how a kept one moves."""
 
-import datetime
-import glob
-import itertools
 import json
-import os
-import sys
 import time
 
-URI = os.environ["TIDEWATER_CATALOG_URI"]
-TOKEN = os.environ["TIDEWATER_CATALOG_TOKEN"]
-CONNECTIONS = itertools.count()
-PAIR = ["shipments", "invoices"]
-
-
-class PyIceberg:
-    def __init__(self, **options):
-        from pyiceberg.catalog.rest import RestCatalog
-
-        self.catalog = RestCatalog("mirror", uri=URI, token=TOKEN, **options)
-        self.kept = {}
-        assert ("public", "shipments") in self.catalog.list_tables("public")
-
-    def position(self, name):
-        return int(self.catalog.load_table(("public", name)).current_snapshot().summary["tidewater.position"])
-
-    def rows(self, name, columns="*", where="true"):
-        scan = self.catalog.load_table(("public", name)).scan(row_filter=where, selected_fields=columns.split(","))
-        return [row.values() for row in scan.to_arrow().to_pylist()]
-
-    def refresh(self, name):
-        self.kept[name] = self.kept[name].refresh() if name in self.kept else self.catalog.load_table(("public", name))
-
-    def oldest_ids(self):
-        return [min(self.kept[name].scan().to_arrow()["id"].to_pylist()) for name in PAIR]
-
-
-class Spark:
-    def __init__(self, **options):
-        from pyspark.sql import SparkSession
-
-        os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
-        self.spark = (
-            SparkSession.builder.master("local[2]")
-            .config("spark.jars", ",".join(glob.glob(sys.argv[2] + "/*.jar")))
-            .config("spark.ui.enabled", "false")
-            .config("spark.ui.showConsoleProgress", "false")
-            .getOrCreate()
-        )
-        self.name = f"mirror{next(CONNECTIONS)}"
-        catalog = f"spark.sql.catalog.{self.name}"
-        self.spark.conf.set(catalog, "org.apache.iceberg.spark.SparkCatalog")
-        for key, value in {"type": "rest", "uri": URI, "token": TOKEN, **options}.items():
-            self.spark.conf.set(f"{catalog}.{key}", value)
-
-    def position(self, name):
-        return int(self.spark.table(f"{self.name}.public.{name}.snapshots").first().summary["tidewater.position"])
-
-    def rows(self, name, columns="*", where="true"):
-        return self.spark.sql(f"SELECT {columns} FROM {self.name}.public.`{name}` WHERE {where}").collect()
-
-    def refresh(self, name):
-        self.spark.sql(f"REFRESH TABLE {self.name}.public.{name}")
-
-    def oldest_ids(self):
-        a, b = (f"{self.name}.public.{name}" for name in PAIR)
-        return list(self.spark.sql(f"SELECT min(a.id), min(b.id) FROM {a} a, {b} b").first())
-
-
-def text(value):
-    if isinstance(value, bytes | bytearray):
-        return value.hex()
-    return str(value.replace(tzinfo=None) if isinstance(value, datetime.datetime) else value)
-
-
-def lines(rows):
-    return ["|".join(map(text, row)) for row in rows]
+from iceberg_engines import PAIR, Spark, client, lines
 
 
 def follow(engine, refreshed):
@@ -99,8 +27,8 @@ def connect():
     return client(**{"cache-enabled": "false"})
 
 
-client = {"pyiceberg": PyIceberg, "spark": Spark}[sys.argv[1]]
 engine = connect()
+assert client is Spark or ("public", "shipments") in engine.catalog.list_tables("public")
 seen = engine.position("shipments")
 shipments = lines(engine.rows("shipments"))
 # The mirror moves on meanwhile, and this connection must not.

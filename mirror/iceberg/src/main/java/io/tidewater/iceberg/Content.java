@@ -2,6 +2,7 @@ package io.tidewater.iceberg;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Bytes;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.parquet.ByteSource;
@@ -89,7 +90,25 @@ sealed interface Content {
         }
     }
 
-    /** A Parquet file that is made again, to the same bytes, whenever it is not among those read last. */
+    /** The start of one file, with other bytes after it. */
+    record Extended(Content start, int startLength, Content rest) implements Content {
+        @Override
+        public int length() {
+            return startLength + rest.length();
+        }
+
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            int early = Math.clamp((long) startLength - offset, 0, count);
+            if (early == count) {
+                return start.read(environment, store, offset, count);
+            }
+            byte[] late = rest.read(environment, store, offset + early - startLength, count - early);
+            return early == 0 ? late : Bytes.concat(start.read(environment, store, offset, early), late);
+        }
+    }
+
+    /** A Parquet file, or its end, that is made again, to the same bytes, whenever it is not among those read last. */
     record Rewritten(int length, Supplier<byte[]> rewrite) implements Content {
         private static final Cache<Rewritten, byte[]> RECENT = Caffeine.newBuilder()
                 .executor(Runnable::run)

@@ -38,13 +38,17 @@ final class IcebergValues {
     private IcebergValues() {}
 
     /** Every field is optional, since files also hold deletes, which are null outside their key. */
-    static Schema schema(List<Column> columns) {
+    static Schema schema(List<Serving> servings) {
+        List<Column> columns = servings.stream().map(Serving::served).toList();
         Set<String> taken = columns.stream().map(Column::name).collect(Collectors.toCollection(HashSet::new));
-        return new Schema(columns.stream()
-                .map(column -> {
-                    Types.NestedField.Builder field = Types.NestedField.optional(unreserved(column, columns, taken))
-                            .withId(column.id())
-                            .ofType(type(column.type()));
+        return new Schema(servings.stream()
+                .map(serving -> {
+                    Column column = serving.served();
+                    String name = serving instanceof Serving.Apart
+                            ? free(column.name() + Serving.Apart.SUFFIX, taken)
+                            : unreserved(column, columns, taken);
+                    Types.NestedField.Builder field =
+                            Types.NestedField.optional(name).withId(column.id()).ofType(type(column.type()));
                     column.initialDefault()
                             .map(value -> schemaDefault(column.type(), value))
                             .ifPresent(value -> field.withInitialDefault(literal(column.type(), value)));
@@ -58,10 +62,11 @@ final class IcebergValues {
         String name = column.name();
         boolean hidesFeeds = ChangeColumns.ALL.stream()
                 .anyMatch(own -> own.name().equals(name) && own.id() != column.id() && columns.contains(own));
-        if (!MetadataColumns.isMetadataColumn(name) && !hidesFeeds) {
-            return name;
-        }
-        String other = name + "_";
+        return MetadataColumns.isMetadataColumn(name) || hidesFeeds ? free(name + "_", taken) : name;
+    }
+
+    private static String free(String wanted, Set<String> taken) {
+        String other = wanted;
         while (!taken.add(other)) {
             other += "_";
         }
@@ -92,12 +97,17 @@ final class IcebergValues {
         return Double.doubleToLongBits(Double.isNaN(number) ? limit : Math.clamp(number, -limit, limit));
     }
 
-    static Metrics metrics(DataFile file, List<Column> columns) {
+    /** A converted column has none, since those of its text say nothing of it. */
+    static Metrics metrics(DataFile file, List<Serving> servings) {
         Map<Integer, Long> values = new TreeMap<>();
         Map<Integer, Long> nulls = new TreeMap<>();
         Map<Integer, ByteBuffer> lower = new TreeMap<>();
         Map<Integer, ByteBuffer> upper = new TreeMap<>();
-        for (Column column : columns) {
+        for (Serving serving : servings) {
+            if (serving instanceof Serving.Converted) {
+                continue;
+            }
+            Column column = serving.served();
             ColumnStats stats = file.stats(column);
             Type type = type(column.type());
             values.put(column.id(), (long) file.rows());

@@ -21,7 +21,11 @@ final class Rewrites {
 
     /** A column that the file lacks is made and buffered. A file that needs up to half as much again as the share has it alone. */
     EncodedFile run(DataFile file, List<Column> columns, Supplier<EncodedFile> rewrite) {
-        long bytes = COPIES * ((long) file.length() + file.groupBytes()) + 2 * file.lackingBytes(columns);
+        return within(COPIES * ((long) file.length() + file.groupBytes()) + 2 * file.lackingBytes(columns), rewrite);
+    }
+
+    /** The work must not ask for more of the share. */
+    <T> T within(long bytes, Supplier<T> rewrite) {
         if (bytes > memory.capacity() * 3L / 2) {
             throw new Refusal(
                     HttpURLConnection.HTTP_BAD_REQUEST,

@@ -2,7 +2,8 @@ package io.tidewater.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.objects.ObjectStore;
@@ -54,17 +55,15 @@ final class TableDerivation {
     private static final int FORMAT_VERSION = 3;
     private static final MetricsReporter SILENT = _ -> {};
     private static final int DELETE_VECTOR_CACHE_BYTES = 1 << 20;
-    private static final int PARALLEL_READS = 32;
 
     /** PyIceberg 0.11 compares such a default, a Python object, with a filter's raw number or bytes. */
     private static final Set<ColumnType.Kind> MISCOMPARED_IN_PYTHON =
             Set.of(ColumnType.Kind.DATE, ColumnType.Kind.TIMESTAMP, ColumnType.Kind.TIMESTAMPTZ, ColumnType.Kind.UUID);
 
-    private record Part(DataFile file, Content content, Mask hidden) {}
-
     private final Environment environment;
     private final ObjectStore store;
     private final Rewrites rewrites;
+    private final ColumnConversions conversions;
     private final MirrorState state;
     private final TableState table;
     private final boolean feed;
@@ -76,6 +75,7 @@ final class TableDerivation {
             Environment environment,
             ObjectStore store,
             Rewrites rewrites,
+            ColumnConversions conversions,
             MirrorState state,
             Relation relation,
             boolean forPython) {
@@ -83,6 +83,7 @@ final class TableDerivation {
         this.environment = environment;
         this.store = store;
         this.rewrites = rewrites;
+        this.conversions = conversions;
         this.state = state;
         this.table = state.table(relation.tableId());
         this.feed = relation.feed();
@@ -92,7 +93,18 @@ final class TableDerivation {
     }
 
     IcebergTable derive(UUID mirror, String location) throws IOException {
-        var draft = new DraftTable(emptyTable(mirror, location), state.version().value());
+        List<Part> found = feed ? feedParts() : targetParts();
+        List<Part> parts = found.isEmpty() ? List.of(placeholder()) : found;
+        List<Serving> servings = columns.stream()
+                .map(column -> conversions.choose(column, parts))
+                .toList();
+        List<Serving.Converted> converted = Streams.stream(Iterables.filter(servings, Serving.Converted.class))
+                .toList();
+        List<Content> contents = ColumnConversions.inWaves(
+                        environment, parts, part -> conversions.content(part, columns, converted))
+                .toList();
+        var draft = new DraftTable(
+                emptyTable(mirror, location, servings), state.version().value());
         var iceberg = new BaseTable(draft, table.schema().name(), SILENT);
         RowDelta snapshot = iceberg.newRowDelta()
                 .set(
@@ -111,15 +123,15 @@ final class TableDerivation {
                         .build(),
                 _ -> null);
         PartitionSpec spec = PartitionSpec.unpartitioned();
-        List<Part> parts = feed ? feedParts() : targetParts();
-        for (Part part : parts.isEmpty() ? List.of(placeholder()) : parts) {
+        for (Part part : parts) {
+            Content content = contents.get(files.size());
             String path = "%s/data/%d.parquet".formatted(location, files.size());
-            files.put(path, part.content());
+            files.put(path, content);
             snapshot.addRows(DataFiles.builder(spec)
                     .withPath(path)
                     .withFormat(FileFormat.PARQUET)
-                    .withFileSizeInBytes(part.file().length())
-                    .withMetrics(IcebergValues.metrics(part.file(), columns))
+                    .withFileSizeInBytes(content.length())
+                    .withMetrics(IcebergValues.metrics(part.file(), servings))
                     .build());
             part.hidden().forEach(row -> deletes.delete(path, row, spec, null));
         }
@@ -149,6 +161,7 @@ final class TableDerivation {
      * Then it is written again with every column, rows in place. Dropped columns are blanked, and so are bounds of UUIDs.
      */
     private Part part(DataFile file, List<Column> resolved, Mask hidden) {
+        String origin = file.object() + "@" + file.offset();
         boolean complete = IntStream.range(0, columns.size())
                 .allMatch(i -> file.has(columns.get(i))
                         || (isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault())
@@ -163,6 +176,8 @@ final class TableDerivation {
                     .anyMatch(column -> column.type().kind() == ColumnType.Kind.UUID && file.has(column));
             return new Part(
                     file,
+                    origin,
+                    () -> ByteSource.of(environment, store, file),
                     holdsDropped || holdsUuids
                             ? new Content.Redacted(file, presentColumnIds)
                             : new Content.Stored(new Extent(file.object(), file.offset(), file.length())),
@@ -177,9 +192,13 @@ final class TableDerivation {
             return writer.finish();
         });
         DataFile rewritten = rewrite.get().unplaced();
+        var content =
+                new Content.Rewritten(rewritten.length(), () -> rewrite.get().bytes());
         return new Part(
                 rewritten,
-                new Content.Rewritten(rewritten.length(), () -> rewrite.get().bytes()),
+                origin + " rewritten",
+                () -> ByteSource.of(content.read(environment, store, 0, content.length()), 0),
+                content,
                 hidden);
     }
 
@@ -202,8 +221,8 @@ final class TableDerivation {
                 .toList());
     }
 
-    private TableMetadata emptyTable(UUID mirror, String location) {
-        Schema schema = IcebergValues.schema(columns);
+    private TableMetadata emptyTable(UUID mirror, String location, List<Serving> servings) {
+        Schema schema = IcebergValues.schema(servings);
         TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
                 .assignUUID(UUID.nameUUIDFromBytes(
                                 "%s/%d/%b".formatted(mirror, table.id(), feed).getBytes(UTF_8))
@@ -217,11 +236,10 @@ final class TableDerivation {
 
     private List<Part> targetParts() {
         var vectors = new DeleteVectors(environment, store, DELETE_VECTOR_CACHE_BYTES);
-        return Lists.partition(List.copyOf(table.files().values()), PARALLEL_READS).stream()
-                .flatMap(wave ->
-                        environment
-                                .inParallel(wave, file -> part(file.file(), columns, vectors.mask(file.deletes())))
-                                .stream())
+        return ColumnConversions.inWaves(
+                        environment,
+                        List.copyOf(table.files().values()),
+                        file -> part(file.file(), columns, vectors.mask(file.deletes())))
                 .toList();
     }
 
@@ -282,7 +300,8 @@ final class TableDerivation {
         EncodedFile file = new ParquetWriter(all, List.of(ChangeColumns.POSITION.id()))
                 .append(row)
                 .finish();
-        return new Part(file.unplaced(), new Content.Derived(file.bytes()), hidden);
+        return new Part(
+                file.unplaced(), "", () -> ByteSource.of(file.bytes(), 0), new Content.Derived(file.bytes()), hidden);
     }
 
     private boolean isSuppliedBySchema(Column column, Optional<Value> missing) {

@@ -76,6 +76,7 @@ final class Versions implements Connection.History {
     private final Supplier<MirrorState> applied;
     private final VersionReader reader;
     private final Rewrites rewrites;
+    private final ColumnConversions conversions;
     private final Duration retention;
     private final AtomicReference<Offered> offered = new AtomicReference<>();
     /** The query node's own states. Each shares with the next all that did not change. */
@@ -98,6 +99,7 @@ final class Versions implements Connection.History {
     /** @param applied the state that a read of the target tables would see now */
     Versions(NodeContext context, ObjectStore store, Supplier<MirrorState> applied, Rewrites rewrites) {
         this.rewrites = rewrites;
+        conversions = new ColumnConversions(context.environment(), store, rewrites);
         this.context = context;
         this.store = store;
         this.applied = applied;
@@ -172,6 +174,7 @@ final class Versions implements Connection.History {
                                 context.environment(),
                                 store,
                                 rewrites,
+                                conversions,
                                 at(pinned.version()),
                                 pinned.relation(),
                                 pinned.forPython())

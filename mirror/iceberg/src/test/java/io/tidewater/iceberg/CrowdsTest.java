@@ -149,10 +149,12 @@ class CrowdsTest {
     }
 
     private static IcebergTable derive(TestCatalog catalog, long heapBytes) throws IOException {
+        var rewrites = new Rewrites(heapBytes, _ -> {});
         return new TableDerivation(
                         Environment.SYSTEM,
                         catalog.store,
-                        new Rewrites(heapBytes, _ -> {}),
+                        rewrites,
+                        new ColumnConversions(Environment.SYSTEM, catalog.store, rewrites),
                         catalog.state(),
                         new Relation(1, false),
                         false)

@@ -141,10 +141,12 @@ class ServedTablesTest {
     }
 
     private IcebergTable derived(TestCatalog catalog) throws IOException {
+        var rewrites = new Rewrites(1 << 30, _ -> {});
         return new TableDerivation(
                         clock,
                         catalog.store,
-                        new Rewrites(1 << 30, _ -> {}),
+                        rewrites,
+                        new ColumnConversions(clock, catalog.store, rewrites),
                         catalog.state(),
                         new Relation(1, false),
                         false)

@@ -14,6 +14,10 @@ abstract sealed class ChunkBuffer permits LongChunkBuffer, BytesChunkBuffer {
     private int[] nullRows = {};
     private int nullCount;
 
+    static ChunkBuffer of(Column column) {
+        return column.type().isLong() ? new LongChunkBuffer() : new BytesChunkBuffer();
+    }
+
     final void addNull() {
         if (nullCount == nullRows.length) {
             nullRows = Arrays.copyOf(nullRows, grown(nullCount));

@@ -28,7 +28,7 @@ public final class ParquetWriter {
     /** A row group ends with the row that takes its strings past this size. */
     private static final long ROW_GROUP_STRING_BYTES = 16 << 20;
 
-    private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+    static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
     private final List<Column> columns;
     private final List<Integer> keyColumnIds;
@@ -49,9 +49,7 @@ public final class ParquetWriter {
         this.keyColumnIds = List.copyOf(keyColumnIds);
         this.keyEncoding = new KeyEncoding(columns, keyColumnIds);
         this.footer = new StandardFooter(columns, keyColumnIds);
-        this.buffers = columns.stream()
-                .map(column -> column.type().isLong() ? new LongChunkBuffer() : new BytesChunkBuffer())
-                .toArray(ChunkBuffer[]::new);
+        this.buffers = columns.stream().map(ChunkBuffer::of).toArray(ChunkBuffer[]::new);
         file.write(MAGIC);
     }
 

@@ -46,19 +46,24 @@ final class StandardFooter {
     StandardFooter(List<Column> columns, List<Integer> keyColumnIds) {
         Set<String> names = new HashSet<>();
         for (Column column : columns) {
-            // A table may have a column named like one that we add. Iceberg readers go by id.
-            String name = column.name();
-            while (!names.add(name)) {
-                name += "_";
-            }
-            fields.add(annotate(new SchemaElement(name), column.type())
-                    .setType(PhysicalType.of(column.type()).parquetType)
-                    .setField_id(column.id())
-                    .setRepetition_type(
-                            keyColumnIds.contains(column.id())
-                                    ? FieldRepetitionType.REQUIRED
-                                    : FieldRepetitionType.OPTIONAL));
+            fields.add(field(column, keyColumnIds.contains(column.id()), names));
         }
+    }
+
+    /** A table may have a column named like one that we add, so it takes a free name. Iceberg readers go by id. */
+    static SchemaElement field(Column column, boolean required, Set<String> takenNames) {
+        String name = column.name();
+        while (!takenNames.add(name)) {
+            name += "_";
+        }
+        return annotate(new SchemaElement(name), column.type())
+                .setType(PhysicalType.of(column.type()).parquetType)
+                .setField_id(column.id())
+                .setRepetition_type(required ? FieldRepetitionType.REQUIRED : FieldRepetitionType.OPTIONAL);
+    }
+
+    static org.apache.parquet.format.ColumnChunk chunk(SchemaElement field, int rows, ChunkEncoder.Written written) {
+        return new org.apache.parquet.format.ColumnChunk(0).setMeta_data(describe(field, rows, written));
     }
 
     /** The chunks are in the order of the columns. */
@@ -68,8 +73,7 @@ final class StandardFooter {
         long stored = 0;
         for (int i = 0; i < chunks.size(); i++) {
             ChunkEncoder.Written written = chunks.get(i);
-            columns.add(
-                    new org.apache.parquet.format.ColumnChunk(0).setMeta_data(describe(fields.get(i), rows, written)));
+            columns.add(chunk(fields.get(i), rows, written));
             uncompressed += written.uncompressedLength();
             stored += written.chunk().length();
         }
@@ -85,6 +89,10 @@ final class StandardFooter {
         FileMetaData metadata = new FileMetaData(1, schema, rows, groups)
                 .setCreated_by(CREATED_BY)
                 .setColumn_orders(Collections.nCopies(fields.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+        write(metadata, file);
+    }
+
+    static void write(FileMetaData metadata, ByteOutput file) {
         int start = file.size();
         try {
             Util.writeFileMetaData(metadata, file);

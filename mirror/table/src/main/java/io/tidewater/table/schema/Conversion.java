@@ -14,7 +14,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -111,15 +110,9 @@ public record Conversion(Kind kind, int size, ZoneId zone) {
         if (to.kind() != ColumnType.Kind.NUMERIC) {
             return bytes(scaled.toPlainString());
         }
-        return to.isLong() ? new Value.OfLong(scaled.unscaledValue().longValueExact()) : wide(scaled.unscaledValue());
-    }
-
-    private static Value wide(BigInteger unscaled) {
-        byte[] least = unscaled.toByteArray();
-        byte[] wide = new byte[Values.WIDE_BYTES];
-        Arrays.fill(wide, (byte) (unscaled.signum() < 0 ? -1 : 0));
-        System.arraycopy(least, 0, wide, wide.length - least.length, least.length);
-        return new Value.OfBytes(wide);
+        return to.isLong()
+                ? new Value.OfLong(scaled.unscaledValue().longValueExact())
+                : Values.wide(scaled.unscaledValue());
     }
 
     private static String text(Value value) {

@@ -3,6 +3,8 @@ package io.tidewater.table.schema;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
+import java.math.BigInteger;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Ordering, widening and storing single values. */
@@ -28,6 +30,15 @@ public final class Values {
             return new Value.OfBytes(wide);
         }
         return value;
+    }
+
+    /** An unscaled numeric in its 16-byte form. */
+    public static Value wide(BigInteger unscaled) {
+        byte[] least = unscaled.toByteArray();
+        byte[] wide = new byte[WIDE_BYTES];
+        Arrays.fill(wide, (byte) (unscaled.signum() < 0 ? -1 : 0));
+        System.arraycopy(least, 0, wide, wide.length - least.length, least.length);
+        return new Value.OfBytes(wide);
     }
 
     /** Writes an unscaled numeric in its 16-byte form. */

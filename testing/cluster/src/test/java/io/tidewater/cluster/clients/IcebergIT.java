@@ -116,21 +116,8 @@ class IcebergIT {
     @ParameterizedTest
     @ValueSource(strings = {"pyiceberg", "spark"})
     void anEngineSeesEveryTableAtOnePosition(String engine) throws IOException {
-        Path tools = TestCluster.ROOT.resolve(".tools/lake");
         long bytesBefore = bytesThroughCatalog();
-        String out = cluster.client(
-                        "env",
-                        "JAVA_HOME=" + tools.resolve("lib/jvm"),
-                        "TZ=UTC",
-                        tools.resolve("bin/python").toString(),
-                        TestCluster.ROOT
-                                .resolve("testing/cluster/src/test/clients/read_iceberg.py")
-                                .toString(),
-                        engine,
-                        tools.resolve("jars").toString())
-                .succeeded()
-                .out();
-        List<String> reads = out.lines().filter(line -> line.startsWith("{")).toList();
+        List<String> reads = IcebergEngine.run(cluster, engine, "read_iceberg.py");
         assertThat(reads).hasSize(2);
         assertMovesWithoutMixing(Json.MAPPER.readTree(reads.getLast()));
         assertThat(bytesThroughCatalog() - bytesBefore < PHOTO_BYTES)
