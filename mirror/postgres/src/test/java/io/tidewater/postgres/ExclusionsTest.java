@@ -22,6 +22,7 @@ class ExclusionsTest extends OnEachVersion {
         rig.sql(
                 "CREATE TABLE users (id int, password text) PARTITION BY LIST (id); CREATE TABLE old PARTITION OF users DEFAULT",
                 "CREATE TABLE admins (id int, password text); INSERT INTO users VALUES (1, 'hidden')");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "users.password,admins.password");
         rig.start();
         rig.sql(
@@ -37,6 +38,7 @@ class ExclusionsTest extends OnEachVersion {
                 "CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hidden')",
                 "CREATE TABLE tokens (password int PRIMARY KEY, owner int); INSERT INTO tokens VALUES (1, 7), (2, 7)",
                 "CREATE TABLE audit_log (id int); INSERT INTO audit_log VALUES (1); CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app");
+        rig.set("source.allow_tables", "mine");
         rig.set("source.exclude_columns", "password");
         rig.set("source.exclude_tables", "public.audit_*");
         rig.start();
@@ -103,6 +105,7 @@ class ExclusionsTest extends OnEachVersion {
         rig.sql(
                 "CREATE TABLE vault (id int PRIMARY KEY, pin int); INSERT INTO vault VALUES (1, 1234)",
                 "CREATE TABLE chips (pin int, code int); INSERT INTO chips VALUES (7, 8)");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "vault.pin");
         rig.start();
         rig.sql(
@@ -124,7 +127,7 @@ class ExclusionsTest extends OnEachVersion {
 
         rig.stopCapture();
         rig.set("source.exclude_columns", "vault.pin,chips.n");
-        rig.set("source.allow_columns", "grown.pin,chips.n");
+        rig.set("source.allow_columns", "*,grown.pin,chips.n");
         rig.startCapture();
         Map<String, List<String>> allowed =
                 Map.of("vault", id, "backup", id, "unseen", id, "grown", List.of("1|1234"), "chips", List.of("7|8"));

@@ -142,6 +142,7 @@ class HarmlessTest extends OnEachVersion {
     @Test
     void oneSchemaCanBeRestoredWithoutLettingARenamedExclusionOut(@TempDir Path folder) {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, pin int); INSERT INTO t VALUES (1, 1234)");
+        rig.set("source.allow_tables", "t");
         rig.set("source.exclude_columns", "t.pin");
         rig.start();
         rig.sql("ALTER TABLE t RENAME pin TO code");

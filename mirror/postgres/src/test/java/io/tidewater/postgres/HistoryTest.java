@@ -311,6 +311,7 @@ class HistoryTest {
         String oids = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relname ~ '^%s'";
         rig.sql("CREATE TABLE users AS SELECT 1 AS id, 4711 AS pin, 1 AS other");
         rig.stopCapture();
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "users.other");
         rig.install();
         primary.stop();
@@ -333,7 +334,7 @@ class HistoryTest {
                                 .database()
                                 .topic(Exclusions.RECORD)
                                 .toString()
-                                .contains("last_column"));
+                                .contains("users.pin"));
         rig.stopCapture();
         primary.stop();
         primary.restore();

@@ -245,6 +245,7 @@ class InstallationTest extends OnEachVersion {
     @Test
     void theMirrorFollowsARestoreOfTheWholeDatabase(@TempDir Path folder) {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, gone int, pin int); INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)");
+        rig.set("source.allow_columns", "t.v");
         rig.set("source.exclude_columns", "t.pin");
         rig.start();
         rig.sql("ALTER TABLE t DROP gone, ADD v int; ALTER TABLE t RENAME pin TO code");

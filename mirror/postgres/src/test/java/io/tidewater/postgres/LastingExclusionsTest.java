@@ -21,7 +21,6 @@ import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +50,7 @@ class LastingExclusionsTest extends OnEachVersion {
                         "CREATE OR REPLACE TRIGGER %I BEFORE UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()");
         Roles.create(rig);
         Roles.as(rig, "owner", "CREATE TABLE first AS SELECT 1 AS id, 'hidden' AS password");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "password");
         Roles.install(rig, superuser);
         rig.start();
@@ -90,6 +90,7 @@ class LastingExclusionsTest extends OnEachVersion {
     @Test
     void soDoesOneWhoseTableIsNewerThanThePattern() {
         rig.sql("CREATE TABLE cards (pin int); CREATE TABLE coded (id int, code int) PARTITION BY LIST (id)");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "cards*.pin");
         rig.start();
         rig.sql(
@@ -104,6 +105,7 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.sql("""
                 CREATE TABLE cards AS SELECT 1 AS id, 4711 AS pin; CREATE TABLE flat (LIKE cards) PARTITION BY LIST (id);
                 CREATE TABLE deep (LIKE cards) PARTITION BY LIST (id); CREATE TABLE boards (LIKE cards) PARTITION BY LIST (id)""");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "cards.pin");
         rig.start();
         rig.sql(
@@ -135,6 +137,7 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.sql(
                 "CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password; CREATE TABLE keys AS SELECT 'hidden' AS key",
                 "CREATE TABLE doors AS SELECT 1 AS password");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "users.password");
         rig.set("source.exclude_tables", "keys");
         rig.start();
@@ -172,12 +175,13 @@ class LastingExclusionsTest extends OnEachVersion {
                 CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password; CREATE TABLE export (id int, note text);
                 CREATE TABLE contacts AS SELECT 1 AS id, 0 AS fax; ALTER TABLE contacts DROP fax;
                 CREATE TABLE doors AS SELECT 1 AS id, 0 AS fax, 2 AS password; ALTER TABLE doors DROP fax""");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "users.password");
         rig.start();
         Eventually.until(
                 "the mirror has recorded the tables",
                 () -> rig.settled().database().topic(Exclusions.RECORD).values().values().stream()
-                        .anyMatch(entry -> entry.contains("public.doors") && entry.contains("last_column")));
+                        .anyMatch(entry -> entry.contains("public.doors") && entry.contains("allowed_by")));
         rig.stopCapture();
         if (uninstalls) {
             try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
@@ -222,7 +226,6 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "The record has neither its oid nor its name", failsWith = "the mirrored tables")
     void aTableThatIsRenamedBetweenDownAndADumpStaysOut() throws IOException, SQLException {
         rig.sql("CREATE TABLE keys AS SELECT 'hidden' AS key; CREATE TABLE sales AS SELECT 1 AS id");
         rig.set("source.exclude_tables", "keys");
@@ -268,7 +271,7 @@ class LastingExclusionsTest extends OnEachVersion {
             String stored = hasRecord ? catalog : catalog.replace('"' + Exclusions.RECORD + '.', "\"other.");
             Exclusions.recall(
                     link, rig.config(), Json.parse(stored.getBytes(UTF_8), MirrorCatalog.Stored.class), false);
-            assertThat(Exclusions.withheld(link)).singleElement().asString().contains(": public.users.legacy.");
+            assertThat(Exclusions.withheld(link)).singleElement().asString().contains(hasRecord ? ": public.users.legacy." : ": public.users.id, public.users.legacy.");
 
             // Without a record, there may have been a file from before the exclusion.
             String excluded = rig.config().get(Settings.SOURCE_EXCLUDE_COLUMNS);
@@ -334,6 +337,7 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.start();
         rig.stopCapture();
         assertThat(awaitsRestart()).isFalse();
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "ssn");
         assertThat(awaitsRestart()).isTrue();
         try (Connection other = rig.connect()) {

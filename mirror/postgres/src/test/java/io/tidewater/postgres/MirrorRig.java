@@ -98,6 +98,12 @@ final class MirrorRig implements AutoCloseable {
         config = config.withSettings(Map.of(name, value));
     }
 
+    /** Beside an exclusion, so that only what it has named stays out. */
+    void allowEverythingNew() {
+        set("source.allow_tables", "*");
+        set("source.allow_columns", "*");
+    }
+
     void changeClusterKey() {
         Map<Secret, String> secrets = new HashMap<>(config.secrets());
         secrets.put(Secret.CLUSTER_KEY, Secret.generate());

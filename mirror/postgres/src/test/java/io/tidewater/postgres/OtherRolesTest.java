@@ -27,6 +27,7 @@ class OtherRolesTest extends OnEachVersion {
     @ValueSource(booleans = {true, false})
     void nothingThatAnOwnerWritesInANoteRunsCodeOrStopsOthers(boolean superuser) {
         rig.sql("CREATE UNLOGGED TABLE vault (pin int)");
+        rig.allowEverythingNew();
         rig.set("source.exclude_columns", "vault.pin");
         Roles.install(rig, superuser);
         rig.start();

@@ -152,6 +152,7 @@ class OverlappingDdlTest extends OnEachVersion {
         rig.sql("""
                 CREATE SCHEMA hidden; CREATE TABLE hidden.t (); CREATE SCHEMA a; CREATE SCHEMA b; CREATE SCHEMA c;
                 CREATE TABLE moved (id int PRIMARY KEY)""");
+        rig.allowEverythingNew();
         rig.set("source.exclude_tables", "hidden*.*");
         rig.start();
         rig.stopCapture();

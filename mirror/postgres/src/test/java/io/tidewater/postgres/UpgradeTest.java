@@ -16,6 +16,7 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.install.Announcer;
+import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.metalog.Metalog;
@@ -49,6 +50,7 @@ class UpgradeTest extends OnEachVersion {
                 "CREATE TABLE t (id int PRIMARY KEY, v text, pin int); INSERT INTO t VALUES (1, 'a', 1234)",
                 "CREATE TABLE bag (n int NOT NULL UNIQUE); ALTER TABLE bag REPLICA IDENTITY USING INDEX bag_n_key",
                 "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)");
+        rig.set("source.allow_columns", "t.n");
         rig.set("source.exclude_columns", "t.pin");
         rig.start();
         List<Integer> ids = ids();
@@ -176,6 +178,7 @@ class UpgradeTest extends OnEachVersion {
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY, v text, pin int); INSERT INTO t VALUES (1, 'a', 1234)",
                 "CREATE TABLE keys AS SELECT 1 AS id");
+        rig.set("source.allow_columns", "t.m");
         rig.set("source.exclude_columns", "t.pin");
         rig.set("source.exclude_tables", "keys");
         rig.start();
@@ -194,6 +197,7 @@ class UpgradeTest extends OnEachVersion {
             link.update("SELECT @mirror@.prepare_table('public.t'::regclass, true)");
             link.run("COMMIT");
         }
+        forgetExclusions();
         // Its notices have no receipts.
         rig.sql("ALTER TABLE t RENAME pin TO code; ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET v = 'b'");
         upgradeBesideADump();
@@ -324,6 +328,7 @@ class UpgradeTest extends OnEachVersion {
             link.run("COMMIT");
         }
         forgetTies();
+        forgetExclusions();
     }
 
     /** Starts capture while Tidewater's own tables are locked as by {@code pg_dump}, until it has described every table. */
@@ -346,6 +351,13 @@ class UpgradeTest extends OnEachVersion {
     /** No release stored them, and they would tell that a table has just left the publication. */
     private void forgetTies() throws IOException {
         editCatalog(catalog -> catalog.findParents("ties").forEach(table -> ((ObjectNode) table).remove("ties")));
+    }
+
+    /** No release up to 0.3.0 kept a record of them in the mirror. */
+    private void forgetExclusions() throws IOException {
+        editCatalog(catalog -> catalog.withObjectProperty("database")
+                .properties()
+                .removeIf(attribute -> attribute.getKey().startsWith(Exclusions.RECORD + ".")));
     }
 
     private void editCatalog(Consumer<ObjectNode> edit) throws IOException {

@@ -81,12 +81,6 @@ public final class Exclusions {
             SourceConnection link, ClusterConfig config, MirrorCatalog.Stored catalog, boolean sameDatabase) {
         Map<String, String> record = catalog.database().topic(RECORD).values();
         ObjectNode memory = Json.MAPPER.createObjectNode();
-        if (record.isEmpty()) { // Version 0.3.0 kept only each table's excluded columns.
-            List<String> patterns = Patterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS));
-            for (MirroredTable table : catalog.tables()) {
-                memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
-            }
-        }
         if (!record.containsKey("choices") && !catalog.equals(MirrorCatalog.Stored.EMPTY)) {
             memory.putArray("choices").addPOJO(ChoiceHistory.UNKNOWN);
         }
@@ -100,7 +94,8 @@ public final class Exclusions {
                             link.test("SELECT jsonb_exists(?::jsonb, ?)", record.getOrDefault(field, "{}"), item)
                                     || withholdsBy(link, field, item));
         }
-        record.forEach((key, json) -> memory.putRawValue(key, new RawValue(json)));
+        record.forEach((key, json) -> memory.set(key, Json.parse(json.getBytes(UTF_8), JsonNode.class)));
+        FormerRecord.complete(memory, catalog.tables(), config);
         recall(link, memory, sameDatabase);
     }
 
@@ -146,42 +141,31 @@ public final class Exclusions {
                         .toList();
     }
 
-    private record Hidden(int number, String name, List<String> patterns) {}
-
-    private record Note(long relation, String name, int lastColumn, List<Hidden> hidden) {}
-
-    private static Note noteOf(MirroredTable mirrored, List<String> patterns) {
-        SourceTable table = mirrored.source();
-        return new Note(
-                table.oid(),
-                table.toString(),
-                table.lastColumnNumber(),
-                ExcludedColumn.of(mirrored.schema()).stream()
-                        .map(column -> new Hidden(column.id(), column.name(), patterns))
-                        .toList());
-    }
-
     /** A sentence each on the tables and the columns that stay out although no pattern names them, if there are any. */
     public static List<String> withheld(SourceConnection link) {
+        if (link.test(
+                "SELECT @mirror@.settings() -> 'excluded_columns' = '{}' AND @mirror@.settings() -> 'excluded_tables' = '{}'")) {
+            return List.of();
+        }
         return Stream.of(
-                        sentence(link, "the rows of an excluded table", Settings.SOURCE_ALLOW_TABLES, """
+                        sentence(link, "tables", Settings.SOURCE_ALLOW_TABLES, """
                         SELECT @mirror@.qualified_name(oid) FROM pg_class
-                        WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 AND @mirror@.settings() -> 'excluded_tables' <> '{}'
+                        WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384
                           THEN starts_with(@mirror@.obstacle(oid), 'withheld') END ORDER BY 1"""),
-                        sentence(link, "the values of an excluded column", Settings.SOURCE_ALLOW_COLUMNS, """
+                        sentence(link, "columns", Settings.SOURCE_ALLOW_COLUMNS, """
                         SELECT concat_ws('.', nspname, relname, (hidden).name) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
                           @mirror@.hidden_columns(c.oid)
-                        WHERE relkind IN ('r', 'p') AND CASE WHEN NOT named AND NOT allowed THEN @mirror@.obstacle(c.oid) IS NULL END
+                        WHERE relkind IN ('r', 'p') AND c.oid >= 16384 AND CASE WHEN NOT named AND NOT allowed THEN @mirror@.obstacle(c.oid) IS NULL END
                         ORDER BY 1"""))
                 .flatMap(Optional::stream)
                 .toList();
     }
 
     private static Optional<String> sentence(
-            SourceConnection link, String content, Setting<String> allowance, String query) {
+            SourceConnection link, String kind, Setting<String> allowance, String query) {
         return Optional.of(link.query(query, row -> row.getString(1)))
                 .filter(names -> !names.isEmpty())
-                .map(names -> "Withheld, since they may hold %s: %s. To mirror one, add it to %s."
-                        .formatted(content, Names.some(names), allowance.name()));
+                .map(names -> "Withheld %s, which may hold excluded values: %s. To mirror one, add it to %s."
+                        .formatted(kind, Names.some(names), allowance.name()));
     }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
  * @param includeTables a regular expression, as are {@code excludeTables} and the two that allow
  * @param excludedTables by pattern, those that make up {@code excludeTables}
  * @param excludedColumns by pattern
+ * @param allowances the patterns that make up the two that allow
  * @param choice see {@link Exclusions#choice}
  */
 public record InstalledSettings(
@@ -29,6 +31,7 @@ public record InstalledSettings(
         Map<String, Exclusion> excludedColumns,
         String allowTables,
         String allowColumns,
+        Allowances allowances,
         Attributes choice,
         boolean guard,
         long maxBacklog) {
@@ -36,10 +39,21 @@ public record InstalledSettings(
     private static final long DEFAULT_MAX_BACKLOG = 32L << 30;
 
     static final InstalledSettings NOTHING =
-            new InstalledSettings("^$", "^$", Map.of(), Map.of(), "^$", "^$", Attributes.NONE, false, 0);
+            new InstalledSettings("^$", "^$", Map.of(), Map.of(), "^$", "^$", new Allowances(Map.of(), Map.of()), Attributes.NONE, false, 0);
 
     /** Regular expressions for {@code schema.table.column}, and for the name of a column that may be a copy of it. */
     public record Exclusion(String column, Optional<String> name) {}
+
+    /** Both by pattern. */
+    public record Allowances(Map<String, Allowance> tables, Map<String, Allowance> columns) {}
+
+    /** @param exact whether it spells out the table's or column's own name, and so may let in what has been excluded */
+    public record Allowance(String expression, boolean exact) {
+        static Map<String, Allowance> of(String list, UnaryOperator<String> toExpression) {
+            return Maps.toMap(
+                    Patterns.items(list), item -> new Allowance(toExpression.apply(item), Patterns.isExact(item)));
+        }
+    }
 
     public static InstalledSettings of(ClusterConfig config) {
         return new InstalledSettings(
@@ -53,6 +67,9 @@ public record InstalledSettings(
                                 item -> new Exclusion(Patterns.columns(item), Patterns.columnName(item)))),
                 Patterns.tables(config.get(Settings.SOURCE_ALLOW_TABLES)),
                 Patterns.columns(config.get(Settings.SOURCE_ALLOW_COLUMNS)),
+                new Allowances(
+                        Allowance.of(config.get(Settings.SOURCE_ALLOW_TABLES), Patterns::tables),
+                        Allowance.of(config.get(Settings.SOURCE_ALLOW_COLUMNS), Patterns::columns)),
                 Exclusions.choice(config),
                 config.get(Settings.SOURCE_GUARD).equals("on"),
                 config.get(Settings.SOURCE_MAX_BACKLOG).orElse(DEFAULT_MAX_BACKLOG));

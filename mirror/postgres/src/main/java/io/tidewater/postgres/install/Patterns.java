@@ -29,6 +29,11 @@ final class Patterns {
                 .map(name -> expression(name, 1));
     }
 
+    /** Whether the last part of a pattern has no star. */
+    static boolean isExact(String item) {
+        return item.lastIndexOf('*') <= item.lastIndexOf('.');
+    }
+
     static List<String> items(String list) {
         return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list);
     }

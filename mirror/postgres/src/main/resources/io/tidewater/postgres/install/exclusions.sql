@@ -1,6 +1,62 @@
--- Which tables and columns stay out of the mirror. A pattern of source.exclude_columns hides the columns that it names,
--- also once they are renamed. It also withholds each later column that is named like one of those, since that may be a
--- copy, and each that is generated from one.
+-- Which tables and columns are mirrored once anything is excluded: those that were there then, and those that an
+-- allowance has named since. What an exclusion has named stays out under any later name, unless an allowance spells
+-- that name out. memory.sql keeps the record. Among patterns, '' stands for none in particular.
+DO $$ BEGIN
+  -- Version 0.4.0 worked out some of what it withheld only when it was asked.
+  IF to_regproc('@mirror@.unwatched_copies') IS NOT NULL THEN
+    PERFORM @mirror@.remember(true);
+    DROP FUNCTION @mirror@.unwatched_copies, @mirror@.had_forgotten, @mirror@.namesakes, @mirror@.remember_by_names,
+      @mirror@.named_tables, @mirror@.ever_named, @mirror@.brought_along, @mirror@.table_aliases;
+  END IF;
+  DROP FUNCTION IF EXISTS @mirror@.warn_of_withheld;
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.excludes_anything () RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT @mirror@.settings() -> 'excluded_tables' <> '{}' OR @mirror@.settings() -> 'excluded_columns' <> '{}'
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.qualified_name (relation oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (SELECT max(nspname || '.' || relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation);
+END $$;
+
+-- The allowances of 'tables' or 'columns' that are in force, and are recorded for one or match any of its names.
+CREATE OR REPLACE FUNCTION @mirror@.allowances (kind text, recorded jsonb, names text[], only_exact boolean) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(
+  SELECT '' WHERE recorded ? '' UNION ALL SELECT key FROM jsonb_each(@mirror@.settings() -> 'allowances' -> kind)
+  WHERE recorded ? key OR ((value -> 'exact')::boolean OR NOT only_exact)
+    AND EXISTS (SELECT FROM unnest(names) name WHERE name ~ (value ->> 'expression')));
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.table_allowances (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN @mirror@.allowances('tables', @mirror@.remembered() -> relation::text -> 'allowed_by',
+  ARRAY[@mirror@.qualified_name(relation), @mirror@.qualified_name(pg_partition_root(relation))], false);
+END $$;
+
+-- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of, and '' for
+-- a partition that came with rows which were not allowed. Null if there are none.
+CREATE OR REPLACE FUNCTION @mirror@.excluded_by (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  root oid := coalesce(pg_partition_root(relation), relation);
+  noted text[];
+BEGIN
+  IF NOT @mirror@.excludes_anything() THEN RETURN NULL; END IF;
+  noted := ARRAY(SELECT unnest((@mirror@.note(id)).excluded_by) FROM (SELECT relation UNION SELECT relid FROM pg_partition_ancestors(relation)) line(id));
+  RETURN (SELECT array_agg(key ORDER BY key) FROM (
+    SELECT key FROM jsonb_each_text(@mirror@.settings() -> 'excluded_tables') WHERE key = ANY (noted) OR @mirror@.qualified_name(root) ~ value
+    UNION SELECT '' WHERE CASE WHEN '' = ANY (noted) AND relation <> root THEN @mirror@.table_allowances(relation) = '{}' END) patterns);
+END $$;
+
+-- Whether a table stays out although no exclusion names it now.
+CREATE OR REPLACE FUNCTION @mirror@.is_withheld (root oid, name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF NOT @mirror@.excludes_anything() THEN RETURN false; END IF;
+  IF @mirror@.allowances('tables', NULL, ARRAY[name], true) <> '{}' THEN RETURN false; END IF;
+  RETURN @mirror@.table_allowances(root) = '{}' OR EXISTS (
+    SELECT FROM unnest(@mirror@.parts(root)) part WHERE CASE
+      WHEN @mirror@.remembered() -> part::text ? 'excluded_by' OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
+      THEN @mirror@.excluded_by(part) IS NOT NULL AND @mirror@.allowances('tables', NULL, ARRAY[@mirror@.qualified_name(part)], true) = '{}' END);
+END $$;
+
 -- For each pattern, the names that its columns have had. Capture keeps them as aliases, which outlast a table.
 CREATE OR REPLACE FUNCTION @mirror@.hidden_names () RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -16,93 +72,118 @@ BEGIN
     WHERE @mirror@.settings() -> 'excluded_columns' ? pattern AND name IS NOT NULL GROUP BY pattern) grouped(pattern, names));
 END $$;
 
--- Those that no pattern names are the withheld ones, which source.allow_columns can let through.
-CREATE OR REPLACE FUNCTION @mirror@.hidden_columns (root oid) RETURNS TABLE (hidden @mirror@.hidden_column, named boolean, allowed boolean) LANGUAGE plpgsql STABLE AS $$
+-- Each column of a table or partition, with the exclusions that have ever named it, a column that it is generated from,
+-- or a column of its name before it was allowed. A table's first columns come with it. A later one has its own allowances.
+-- Until a partition is recorded it takes after its root, unless it is judged alone.
+CREATE OR REPLACE FUNCTION @mirror@.judge_columns (relation oid, alone boolean) RETURNS TABLE (
+  hidden @mirror@.hidden_column,
+  named boolean,
+  with_table boolean,
+  allowed_by text[],
+  mirrored boolean
+) LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  note @mirror@.table_note;
+  root oid := coalesce(pg_partition_root(relation), relation);
+  entry jsonb := @mirror@.remembered() -> relation::text;
+  recorded boolean := entry ? 'allowed_by' IS TRUE;
+  note @mirror@.table_note := @mirror@.note(relation);
   -- Its own name, and those of the tables that it inherits from or is a partition of.
-  lineage text[];
-  allowed_columns text := @mirror@.settings() ->> 'allow_columns';
-BEGIN
-  IF @mirror@.settings() -> 'excluded_columns' = '{}' THEN RETURN; END IF;
-  note := @mirror@.note(root);
-  lineage := ARRAY(
-    WITH RECURSIVE ancestors(oid) AS (SELECT root UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid)
-    SELECT nspname || '.' || relname || '.' FROM ancestors JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
-    ORDER BY c.oid <> root);
-  RETURN QUERY WITH direct AS (
-  SELECT attnum, attname, p.key AS pattern, matches
-  FROM pg_attribute, jsonb_each(@mirror@.settings() -> 'excluded_columns') p,
-    LATERAL (SELECT bool_or(prefix || attname ~ (p.value ->> 'column')) FROM unnest(lineage) prefix) m(matches)
-  WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND CASE
-    WHEN matches OR EXISTS (SELECT FROM unnest(note.hidden) h
-      WHERE p.key = ANY (h.patterns) AND (h.name = attname OR h.number = attnum)) THEN true
-    WHEN coalesce(attnum <= note.last_column, p.value -> 'earlier_tables' @> to_jsonb(root::bigint)) THEN false
-    ELSE attname ~ (p.value ->> 'name') OR (SELECT @mirror@.hidden_names()) -> p.key ? attname END),
-  generated AS (
-    SELECT a.attnum, a.attname, pattern, false FROM direct
-      JOIN pg_depend ON (classid, refclassid, refobjid, refobjsubid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, root, attnum)
-      JOIN pg_attrdef d ON d.oid = objid JOIN pg_attribute a ON (a.attrelid, a.attnum) = (root, adnum)
-    WHERE adnum <> direct.attnum AND (matches OR lineage[1] || direct.attname !~ allowed_columns))
-  SELECT (attnum, attname, array_agg(DISTINCT pattern))::@mirror@.hidden_column, bool_or(matches),
-    NOT bool_or(matches) AND lineage[1] || attname ~ allowed_columns
-  FROM (TABLE direct UNION ALL TABLE generated) every GROUP BY attnum, attname ORDER BY attnum;
+  lineage text[] := ARRAY(
+    WITH RECURSIVE ancestors(oid) AS (SELECT relation UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid)
+    SELECT @mirror@.qualified_name(oid) || '.' FROM ancestors);
+BEGIN RETURN QUERY
+  WITH patterns AS MATERIALIZED (
+    SELECT key, value ->> 'column' AS full_name, value ->> 'name' AS own_name FROM jsonb_each(@mirror@.settings() -> 'excluded_columns')),
+  of_root AS MATERIALIZED (
+    SELECT (j.hidden).name AS attname, (j.hidden).patterns AS inherited, j.with_table OR j.allowed_by <> '{}' AS is_allowed, j.mirrored AS is_mirrored
+    FROM @mirror@.judge_columns(root, true) j WHERE relation <> root AND NOT recorded AND NOT alone),
+  facts AS MATERIALIZED (
+    SELECT DISTINCT ON (attnum) attnum, attname, names, naming,
+      naming || ARRAY(SELECT p FROM unnest(note.hidden) h, unnest(h.patterns) p
+        WHERE (h.name = attname OR h.number = attnum) AND (p = '' OR p IN (SELECT key FROM patterns)))
+      || CASE WHEN is_mirrored IS NOT NULL THEN CASE WHEN NOT is_mirrored THEN inherited END
+        WHEN NOT recorded OR is_later AND coalesce(entry -> 'later' -> attnum::text, '[]') = '[]'
+        THEN ARRAY(SELECT key FROM patterns WHERE attname ~ own_name OR (SELECT @mirror@.hidden_names()) -> key ? attname) END AS denials,
+      CASE WHEN recorded THEN NOT is_later ELSE is_allowed IS NOT FALSE END AS is_first
+    FROM pg_attribute LEFT JOIN of_root USING (attname), LATERAL (SELECT ARRAY(SELECT prefix || attname FROM unnest(lineage) prefix),
+        attnum > jsonb_array_length(entry -> 'columns') OR entry -> 'later' -> attnum::text IS NOT NULL) n(names, is_later),
+      LATERAL (SELECT ARRAY(SELECT DISTINCT key FROM patterns, unnest(names) name WHERE name ~ full_name)) p(naming)
+    WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY attnum, pg_attribute.xmax = '0' DESC),
+  direct AS MATERIALIZED (
+    SELECT facts.*, allowing, is_exact, naming = '{}' AND (is_exact OR denials = '{}' AND (is_first OR allowing <> '{}')) AS is_open
+    FROM facts, LATERAL (SELECT CASE WHEN NOT is_first THEN @mirror@.allowances('columns', entry -> 'later' -> attnum::text, names, false) ELSE '{}' END,
+      @mirror@.allowances('columns', NULL, names, true) <> '{}' OFFSET 0) a(allowing, is_exact)),
+  derived AS (
+    SELECT adnum AS attnum, array_remove(array_agg(denial), NULL) AS passed_on FROM direct
+      JOIN pg_depend ON (classid, refclassid, refobjid, refobjsubid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, relation, attnum)
+      JOIN pg_attrdef d ON d.oid = objid LEFT JOIN LATERAL unnest(denials) denial ON true
+    WHERE NOT is_open AND adnum <> attnum GROUP BY adnum)
+  SELECT (attnum, attname, ARRAY(SELECT DISTINCT unnest(denials || passed_on) ORDER BY 1))::@mirror@.hidden_column, naming <> '{}',
+    is_first AND passed_on IS DISTINCT FROM '{}', allowing, is_open AND (passed_on IS NULL OR is_exact)
+  FROM direct LEFT JOIN derived USING (attnum) ORDER BY attnum;
 END $$;
 
--- The hidden columns that a pattern names or has named, by their present names. Null if there are none.
--- Version 0.3.0 did not note that, so all count that are hidden in a table older than their pattern.
-CREATE OR REPLACE FUNCTION @mirror@.ever_named (part oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN (
-  SELECT array_agg((c.hidden).name) FROM @mirror@.hidden_columns(part) c, @mirror@.note(part) note
-  WHERE c.named OR NOT allowed AND (
-    EXISTS (SELECT FROM unnest(note.hidden) h WHERE h.name = ANY (note.named) AND (h.number = (c.hidden).number OR h.name = (c.hidden).name))
-    OR EXISTS (SELECT FROM unnest((c.hidden).patterns) pattern
-      WHERE @mirror@.settings() #> ARRAY['excluded_columns', pattern, 'earlier_tables'] @> to_jsonb(part::bigint))));
+-- The columns that stay out, and those that would without an allowance that spells out their names.
+CREATE OR REPLACE FUNCTION @mirror@.hidden_columns (root oid) RETURNS TABLE (hidden @mirror@.hidden_column, named boolean, allowed boolean) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF NOT @mirror@.excludes_anything() THEN RETURN; END IF;
+  RETURN QUERY SELECT j.hidden, j.named, mirrored FROM @mirror@.judge_columns(root, false) j
+  WHERE (NOT mirrored OR (j.hidden).patterns <> '{}') AND EXISTS (SELECT FROM pg_class WHERE oid = root AND relkind IN ('r', 'p'));
 END $$;
 
--- The columns that a partition's root must withhold for its sake. Those that may only be copies count if it has just
--- come with rows, or else every new partition would take a column from its root.
-CREATE OR REPLACE FUNCTION @mirror@.brought_along (part oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.has_rows (relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM unnest(@mirror@.parts(relation)) leaf WHERE pg_relation_size(leaf) > 0);
+END $$;
+
+-- The partitions that this transaction has attached with rows. One that was created here has a guard and no allowance.
+CREATE OR REPLACE FUNCTION @mirror@.arrivals (root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF (@mirror@.note(part)).was_root THEN
-    IF EXISTS (SELECT FROM unnest(@mirror@.parts(part)) leaf WHERE pg_relation_size(leaf) > 0) THEN
-      RETURN ARRAY(SELECT (hidden).name FROM @mirror@.hidden_columns(part) WHERE NOT allowed);
-    END IF;
+  IF NOT @mirror@.excludes_anything() OR pg_partition_root(root) IS DISTINCT FROM root THEN RETURN '{}'; END IF;
+  RETURN ARRAY(SELECT DISTINCT unnest(@mirror@.parts(inhrelid)) FROM pg_inherits
+    WHERE inhrelid = ANY (@mirror@.parts(root)) AND CASE WHEN xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions())))
+      THEN @mirror@.has_rows(inhrelid)
+        AND (@mirror@.table_allowances(inhrelid) <> '{}' OR NOT EXISTS (SELECT FROM @mirror@.guards(inhrelid) WHERE tgenabled = 'A')) END);
+END $$;
+
+-- Notes the arrivals that were not allowed, so that their root stays out for as long as they do.
+CREATE OR REPLACE FUNCTION @mirror@.note_unallowed (arrivals oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, '{"excluded_by": [""]}']))
+  FROM unnest(arrivals) part JOIN pg_class c ON c.oid = part
+  WHERE relkind <> 'f' AND @mirror@.table_allowances(part) = '{}' AND @mirror@.owns(part);
+END $$;
+
+-- A table's note with all that is excluded of it now. Its partitions bring their hidden columns along.
+CREATE OR REPLACE FUNCTION @mirror@.note_denials (relation oid, partitions oid[], arrivals oid[], INOUT note @mirror@.table_note) LANGUAGE plpgsql STABLE AS $$
+DECLARE entry jsonb := @mirror@.remembered() -> relation::text;
+BEGIN
+  note.hidden := (SELECT array_agg(hidden) FROM @mirror@.hidden_columns(relation) WHERE (hidden).patterns <> '{}');
+  IF partitions <> '{}' AND @mirror@.excludes_anything() THEN
+    note.hidden := note.hidden || (
+      SELECT array_agg(DISTINCT (attnum, attname, coalesce(nullif((hidden).patterns, '{}'), '{""}'))::@mirror@.hidden_column)
+      FROM unnest(partitions) part, @mirror@.judge_columns(part, part = ANY (arrivals))
+        JOIN pg_attribute ON attrelid = relation AND attname = (hidden).name
+      WHERE NOT mirrored AND attnum NOT IN (SELECT (own.hidden).number FROM @mirror@.hidden_columns(relation) own WHERE NOT allowed)
+        AND (named OR part = ANY (arrivals) AND @mirror@.table_allowances(part) <> '{}'
+          OR CASE WHEN (hidden).patterns <> '{}' AND (@mirror@.note(part)).was_root
+            THEN @mirror@.remembered() -> part::text ? 'allowed_by' AND with_table OR @mirror@.has_rows(part) END));
   END IF;
-  RETURN @mirror@.ever_named(part);
+  note.was_root := CASE WHEN note.hidden IS NOT NULL AND coalesce(pg_partition_root(relation), relation) = relation THEN true END;
+  note.excluded_by := @mirror@.excluded_by(relation);
+  -- The record is enough for as long as a dump would bring the table back under the name that it has there.
+  IF to_jsonb(note.excluded_by) = entry -> 'excluded_by' AND entry ->> 'name' = @mirror@.qualified_name(relation) THEN
+    note.excluded_by := NULL;
+  END IF;
 END $$;
 
--- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of. Null if none has.
-CREATE OR REPLACE FUNCTION @mirror@.excluded_by (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  root oid;
-  name text;
-BEGIN
-  IF @mirror@.settings() -> 'excluded_tables' = '{}' THEN RETURN NULL; END IF;
-  root := coalesce(pg_partition_root(relation), relation);
-  name := @mirror@.qualified_name(root);
-  RETURN (SELECT array_agg(key ORDER BY key) FROM jsonb_each_text(@mirror@.settings() -> 'excluded_tables')
-    WHERE name ~ value OR @mirror@.table_aliases() -> key ? name OR key IN (
-      SELECT unnest((@mirror@.note(id)).excluded_by) FROM (SELECT relation UNION SELECT relid FROM pg_partition_ancestors(relation)) line(id)));
-END $$;
-
--- Whether a table that no pattern names now has been excluded, whole or in a partition.
-CREATE OR REPLACE FUNCTION @mirror@.is_withheld (root oid, name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  IF @mirror@.settings() -> 'excluded_tables' = '{}' OR name ~ (@mirror@.settings() ->> 'allow_tables') THEN RETURN false; END IF;
-  RETURN @mirror@.excluded_by(root) IS NOT NULL OR EXISTS (
-    SELECT FROM unnest((@mirror@.parts(root))[2:]) part WHERE CASE
-      WHEN @mirror@.remembered() -> part::text ? 'excluded_by' OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
-      THEN @mirror@.excluded_by(part) IS NOT NULL END);
-END $$;
-
-CREATE OR REPLACE FUNCTION @mirror@.warn_of_withheld (root regclass, known @mirror@.table_note) RETURNS void LANGUAGE plpgsql AS $$
+-- Warns of the columns that this transaction has written and that stay out, although no exclusion names them.
+CREATE OR REPLACE FUNCTION @mirror@.warn_of_withheld_columns (root regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE column_name name;
 BEGIN
-  FOR column_name IN SELECT (hidden).name FROM @mirror@.hidden_columns(root)
-    WHERE NOT named AND NOT allowed AND NOT EXISTS (SELECT FROM unnest(known.hidden) h WHERE h.number = (hidden).number)
+  FOR column_name IN SELECT attname FROM @mirror@.hidden_columns(root) JOIN pg_attribute ON (attrelid, attnum) = (root, (hidden).number)
+    WHERE NOT named AND NOT allowed AND pg_attribute.xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions())))
   LOOP
-    RAISE WARNING 'Tidewater withholds %.%: it may hold the values of an excluded column', root, column_name
+    RAISE WARNING 'Tidewater withholds %.%: it may hold excluded values', root, column_name
       USING HINT = 'To mirror it, add it to source.allow_columns.';
   END LOOP;
 END $$;

@@ -62,7 +62,7 @@ BEGIN
         THEN json_build_object('type', described -> 'type', 'typmod', described -> 'typmod') END) ORDER BY attnum)
     FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
       AND attnum NOT IN (SELECT attnum FROM @mirror@.sent_columns(root))
-      AND attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(root) WHERE named));
+      AND attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(root) WHERE named OR NOT allowed AND (hidden).patterns = '{}'));
 END $$;
 
 -- How all generated columns are declared, for the catalogs. That includes those which the log has.

@@ -1,9 +1,11 @@
--- What has been excluded, apart from the tables' notes. It is kept here, where no table's owner can change it, and
--- capture keeps it in the mirror too, where it outlasts this schema.
-CREATE OR REPLACE FUNCTION @mirror@.qualified_name (relation oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN (SELECT max(nspname || '.' || relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation);
-END $$;
-
+-- The record of what is allowed and what has been excluded. It is kept here, where no table's owner can change it, and
+-- capture keeps it in the mirror too, where it outlasts this schema. By oid, each table or partition has:
+--   name, columns         as last seen, the columns by number
+--   allowed_by            its allowances. It is absent until the table first has one.
+--   later                 by number, the allowances of each column that did not come with the table
+--   excluded_by, hidden   as in a note
+--   withheld_types        the types of the columns that stay out
+-- The setting allow_list names the record that all this descends from.
 -- Unites two objects whose values are lists of names.
 CREATE OR REPLACE FUNCTION @mirror@.united (one jsonb, other jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
   SELECT coalesce(jsonb_object_agg(key, names), '{}') FROM (
@@ -17,132 +19,153 @@ BEGIN RETURN (SELECT coalesce(jsonb_agg(DISTINCT choice), '[]') FROM unnest(ARRA
   jsonb_array_elements(coalesce(record -> 'choices', '[]') || jsonb_build_array(record -> 'choice')) choices(choice) WHERE choice <> 'null');
 END $$;
 
--- The columns of all tables that are named like one that a pattern excludes.
-CREATE OR REPLACE FUNCTION @mirror@.namesakes () RETURNS TABLE (pattern text, relation oid, number smallint, column_name name) LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  IF @mirror@.settings() -> 'excluded_columns' = '{}' THEN RETURN; END IF;
-  RETURN QUERY WITH patterns AS MATERIALIZED (
-    SELECT key, value ->> 'name' AS own_name, @mirror@.aliases() -> key AS aliases FROM jsonb_each(@mirror@.settings() -> 'excluded_columns'))
-  SELECT key, c.oid, attnum, attname
-  FROM patterns JOIN pg_attribute ON attname ~ own_name OR aliases ? attname JOIN pg_class c ON c.oid = attrelid
-  WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND attrelid >= 16384 AND relnamespace <> '@mirror@'::regnamespace
-    AND NOT attisdropped AND attnum > 0;
-END $$;
-
-CREATE OR REPLACE FUNCTION @mirror@.named_tables () RETURNS TABLE (oid oid, name text) LANGUAGE sql STABLE AS $$
-  SELECT c.oid, nspname || '.' || relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p')
+CREATE OR REPLACE FUNCTION @mirror@.present_tables () RETURNS TABLE (id oid, name text, columns jsonb) LANGUAGE sql STABLE AS $$
+  SELECT c.oid, nspname || '.' || relname, (SELECT coalesce(jsonb_agg(CASE WHEN NOT attisdropped THEN attname END ORDER BY attnum), '[]')
+    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND c.oid >= 16384 AND nspname !~ '^tidewater_[0-9a-f]{12}$'
 $$;
 
--- A dump brings the record along, under oids that other tables may now have. So each entry moves to the table of its
--- name. If there is none it stays, since a copy may also have kept its oids, but then it only adds to what is excluded.
-CREATE OR REPLACE FUNCTION @mirror@.remember_by_names () RETURNS void LANGUAGE plpgsql AS $$
+-- A table's entry, apart from its names. A partition is allowed with its root, unless it came with rows of its own.
+CREATE OR REPLACE FUNCTION @mirror@.entry_of (relation oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  excluded_by text[] := @mirror@.excluded_by(relation);
+  allowances text[] := @mirror@.table_allowances(relation);
+  is_allowed boolean;
 BEGIN
-  PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, entry), '{}')) FROM (
-    WITH named AS MATERIALIZED (SELECT * FROM @mirror@.named_tables())
-    SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg((value - CASE WHEN named.oid IS NULL THEN 'last_column' ELSE 'relation' END)::text)))
-    FROM jsonb_each(@mirror@.remembered()) LEFT JOIN named ON name = value ->> 'name', coalesce(named.oid, key::oid) id GROUP BY id) tables(id, entry);
+  IF allowances = '{}' AND '' = ANY (excluded_by) IS NOT TRUE THEN
+    allowances := @mirror@.table_allowances(coalesce(pg_partition_root(relation), relation));
+  END IF;
+  is_allowed := allowances <> '{}' OR @mirror@.remembered() -> relation::text ? 'allowed_by';
+  RETURN (SELECT jsonb_strip_nulls(jsonb_build_object('relation', relation, 'excluded_by', excluded_by,
+    'allowed_by', CASE WHEN is_allowed THEN allowances END,
+    'later', jsonb_object_agg(attnum, allowed_by) FILTER (WHERE is_allowed AND NOT with_table),
+    'hidden', jsonb_agg(hidden ORDER BY attnum) FILTER (WHERE (hidden).patterns <> '{}'),
+    'withheld_types', jsonb_agg(DISTINCT atttypid::regtype::text) FILTER (WHERE NOT mirrored)))
+  FROM @mirror@.judge_columns(relation, false) JOIN pg_attribute ON (attrelid, attnum) = (relation, (hidden).number));
 END $$;
 
--- Brings the record up to date, and returns all of it. Unless it is thorough, it relies on the notes for columns.
+-- Brings the record up to date, and returns all of it. Unless it is thorough, it skips the tables whose names and notes
+-- are as they were, and leaves the record to whoever is installing.
 CREATE OR REPLACE FUNCTION @mirror@.remember (thoroughly boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  of_columns jsonb := @mirror@.settings() -> 'excluded_columns';
-  of_tables jsonb := @mirror@.settings() -> 'excluded_tables';
+  in_copy boolean := NOT thoroughly AND @mirror@.message_prefix() IS NULL;
+  may_write boolean := thoroughly;
   tables jsonb;
-  column_names jsonb := '{}';
-  table_names jsonb;
 BEGIN
-  IF @mirror@.message_prefix() IS NULL THEN PERFORM @mirror@.remember_by_names(); END IF;
-  SELECT coalesce(jsonb_object_agg(oid, entry || jsonb_build_object('relation', oid, 'name', @mirror@.qualified_name(oid))), '{}')
-  INTO tables FROM (
-    SELECT oid FROM pg_class WHERE (of_columns <> '{}' OR of_tables <> '{}') AND relkind IN ('r', 'p') AND relpersistence <> 't'
-      AND oid >= 16384 AND relnamespace <> '@mirror@'::regnamespace OFFSET 0) c, @mirror@.note(oid) note,
-    jsonb_strip_nulls(jsonb_build_object('last_column', note.last_column, 'named', note.named, 'excluded_by', @mirror@.excluded_by(oid), 'hidden', (
-      SELECT jsonb_agg(DISTINCT h) FROM (
-        SELECT number, name, ARRAY(SELECT p FROM unnest(patterns) p WHERE of_columns ? p) AS patterns FROM unnest(note.hidden)
-        UNION ALL SELECT (hidden).* FROM @mirror@.hidden_columns(oid) WHERE thoroughly) h WHERE patterns <> '{}'))) entry
-  WHERE entry <> '{}';
-  PERFORM @mirror@.keep('remembered', tables);
-  IF of_columns <> '{}' THEN column_names := @mirror@.hidden_names(); END IF;
-  PERFORM @mirror@.keep('aliases', column_names);
-  SELECT coalesce(jsonb_object_agg(key, value), '{}') INTO table_names FROM jsonb_each(@mirror@.united(@mirror@.table_aliases(), (
-    SELECT jsonb_object_agg(pattern, names) FROM (
-      SELECT pattern, jsonb_agg(value -> 'name') FROM jsonb_each(tables), jsonb_array_elements_text(value -> 'excluded_by') patterns(pattern)
-      WHERE value ->> 'name' !~ (of_tables ->> pattern) AND coalesce(pg_partition_root(key::oid), key::oid) = key::oid
-      GROUP BY pattern) renamed(pattern, names))))
-  WHERE of_tables ? key;
-  PERFORM @mirror@.keep('table_aliases', table_names);
-  RETURN tables || jsonb_build_object('excluded_columns', of_columns, 'excluded_tables', of_tables,
-    'aliases', column_names, 'table_aliases', table_names,
-    'namesakes', (SELECT coalesce(jsonb_object_agg(relation, names), '{}') FROM (
-      SELECT relation, jsonb_agg(DISTINCT column_name) FROM @mirror@.namesakes() GROUP BY relation) grouped(relation, names)),
+  IF NOT thoroughly AND NOT in_copy AND @mirror@.excludes_anything() THEN
+    BEGIN
+      LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+      may_write := true;
+    EXCEPTION WHEN lock_not_available THEN
+    END;
+  END IF;
+  IF may_write THEN
+    SELECT coalesce(jsonb_object_agg(id, CASE WHEN NOT thoroughly AND entry -> 'seen' = to_jsonb(seen) THEN entry
+      ELSE @mirror@.entry_of(id) || jsonb_build_object('name', name, 'columns', columns, 'seen', seen) END), '{}') INTO tables
+    FROM (SELECT * FROM @mirror@.present_tables() WHERE @mirror@.excludes_anything() OFFSET 0) present,
+      LATERAL (SELECT @mirror@.remembered() -> id::text OFFSET 0) recorded(entry),
+      hashtextextended(concat(name, columns, CASE WHEN pg_partition_root(id) <> id THEN @mirror@.qualified_name(pg_partition_root(id)) END,
+        ARRAY(SELECT description FROM @mirror@.guards(id))), 0) seen;
+    PERFORM @mirror@.keep('remembered', tables);
+    PERFORM @mirror@.keep('aliases', @mirror@.hidden_names());
+  END IF;
+  RETURN CASE WHEN in_copy THEN @mirror@.located(@mirror@.remembered(), false) ELSE @mirror@.remembered() END || jsonb_build_object(
+    'excluded_columns', @mirror@.settings() -> 'excluded_columns', 'excluded_tables', @mirror@.settings() -> 'excluded_tables',
+    'aliases', @mirror@.aliases(), 'allow_list', @mirror@.settings() -> 'allow_list',
     'choice', coalesce(@mirror@.settings() -> 'choice', '{}'), 'chosen_in', @mirror@.settings() -> 'chosen_in',
     'choices', @mirror@.choices_with('{}'));
 END $$;
 
--- Whether the database has lacked a pattern of columns since the record was made, as after a restore or an uninstall.
-CREATE OR REPLACE FUNCTION @mirror@.had_forgotten (pattern text, memory jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN memory -> 'excluded_columns' -> pattern IS NOT NULL
-  AND memory #>> ARRAY['excluded_columns', pattern, 'stamp'] IS DISTINCT FROM @mirror@.settings() #>> ARRAY['excluded_columns', pattern, 'stamp'];
+-- An entry's word on columns, for a table that may have been altered since. In the same table a column is known by its
+-- number and name. In a dump of it, one that has moved could be a withheld one of the same type under another name.
+-- If an excluded column is not found there, it may be any that is not known.
+CREATE OR REPLACE FUNCTION @mirror@.located_columns (relation oid, entry jsonb, same_table boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (
+  WITH former AS MATERIALIZED (
+    SELECT name, number, row_number() OVER (ORDER BY number) AS place, count(*) OVER () AS width
+    FROM jsonb_array_elements_text(entry -> 'columns') WITH ORDINALITY columns(name, number) WHERE name IS NOT NULL),
+  present AS MATERIALIZED (
+    SELECT attname, attnum, atttypid::regtype::text AS type, row_number() OVER (ORDER BY attnum) AS place, count(*) OVER () AS width
+    FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
+  lost AS (
+    SELECT jsonb_agg(DISTINCT pattern) AS patterns FROM jsonb_array_elements(entry -> 'hidden') columns(hidden),
+      jsonb_array_elements(hidden -> 'patterns') patterns(pattern)
+    WHERE NOT same_table AND NOT EXISTS (SELECT FROM present JOIN former USING (place) WHERE attname = name AND name = hidden ->> 'name'))
+  SELECT jsonb_strip_nulls(jsonb_build_object(
+    'later', jsonb_object_agg(attnum, coalesce(entry -> 'later' -> number::text, '[]')) FILTER (WHERE number IS NULL OR entry -> 'later' ? number::text),
+    'hidden', jsonb_agg(jsonb_build_object('name', attname, 'patterns', patterns)) FILTER (WHERE number IS NULL AND patterns IS NOT NULL)))
+  FROM lost, present LEFT JOIN former ON name = attname AND CASE WHEN same_table THEN number = attnum
+    ELSE former.place = present.place AND former.width <= present.width OR NOT coalesce(entry -> 'withheld_types', '[]') ?| ARRAY[type, ''] END);
 END $$;
 
--- Entries that withhold the columns which may have been made meanwhile, whatever the tables' notes say of their age.
--- In another database that holds for every pattern, and neither oids nor the numbers of columns count.
-CREATE OR REPLACE FUNCTION @mirror@.unwatched_copies (memory jsonb, same_database boolean) RETURNS TABLE (id text, entry jsonb) LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN QUERY
-  WITH forgotten AS MATERIALIZED (
-    SELECT key FROM jsonb_each(@mirror@.settings() -> 'excluded_columns')
-    WHERE CASE WHEN same_database THEN @mirror@.had_forgotten(key, memory) ELSE memory -> 'excluded_columns' ? key END),
-  seen AS MATERIALIZED (
-    SELECT key AS seen_id, value ->> 'name' AS seen_name, (value ->> 'last_column')::int AS last_column
-    FROM jsonb_each(memory) WHERE CASE WHEN key ~ '^[0-9]+$' THEN value ? 'last_column' END)
-  SELECT relation::text, jsonb_build_object('relation', relation, 'name', name,
-    'hidden', jsonb_agg(jsonb_build_object('number', number, 'name', column_name, 'patterns', ARRAY[key])))
-  FROM forgotten JOIN @mirror@.namesakes() ON pattern = key, @mirror@.qualified_name(relation) name
-  -- A new table can have both the oid and the name of a lost one, so the record must have the column's name too.
-  WHERE NOT EXISTS (SELECT FROM seen WHERE seen_name = name AND memory -> 'namesakes' -> seen_id ? column_name
-    AND (NOT same_database OR seen_id = relation::text AND number <= last_column))
-  GROUP BY relation, name;
+-- A record from another time, under the oids that its tables have now. A restore hands out oids again, so in the same
+-- database a table is allowed only if it has both its oid and its name. In another, only names are left to go by.
+-- If an excluded table is not found there, it may be any that has its columns.
+CREATE OR REPLACE FUNCTION @mirror@.located (memory jsonb, same_database boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (
+  WITH present AS MATERIALIZED (SELECT *, jsonb_path_query_array(columns, '$[*] ? (@ != null)') AS shape FROM @mirror@.present_tables()),
+  entries AS MATERIALIZED (
+    SELECT value AS entry, by_oid.id AS kept, by_name.id AS namesake, jsonb_path_query_array(value -> 'columns', '$[*] ? (@ != null)') AS shape,
+      by_name.shape AS shape_of_namesake
+    FROM jsonb_each(memory) LEFT JOIN present by_oid ON same_database AND by_oid.id::text = key
+      LEFT JOIN present by_name ON by_name.name = value ->> 'name' WHERE key ~ '^[0-9]+$'),
+  allowed AS MATERIALIZED (
+    SELECT namesake AS id, @mirror@.located_columns(namesake, entry, same_database) || jsonb_build_object('allowed_by', entry -> 'allowed_by') AS entry
+    FROM entries WHERE entry ? 'allowed_by' AND CASE WHEN same_database THEN kept = namesake ELSE namesake IS NOT NULL END),
+  denied AS (
+    SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg(note::text))) AS note FROM (
+      SELECT coalesce(kept, namesake), CASE WHEN kept IS NULL THEN entry - 'relation' ELSE entry END FROM entries
+      UNION ALL SELECT id, entry FROM allowed
+      UNION ALL SELECT id, jsonb_build_object('excluded_by', entry -> 'excluded_by') FROM entries JOIN present USING (shape)
+      WHERE NOT same_database AND entry ? 'excluded_by' AND shape_of_namesake IS DISTINCT FROM shape) notes(id, note) GROUP BY id)
+  SELECT coalesce(jsonb_object_agg(id, coalesce(entry - 'hidden', '{}') || jsonb_strip_nulls(note) || jsonb_build_object('name', name, 'columns', columns)), '{}')
+  FROM present JOIN denied USING (id) LEFT JOIN allowed USING (id));
 END $$;
 
--- Takes in what remember once returned. A table is found by its oid if the database is still the same, or else by its name.
+-- Takes in what remember once returned. All that either record excludes stays out. If this database has since begun a
+-- record of its own, as after an uninstall or a restore, then only what the older one allows is allowed.
 CREATE OR REPLACE FUNCTION @mirror@.recall (memory jsonb, same_database boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE supersedes boolean;
 BEGIN
+  LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE;
+  supersedes := memory ->> 'allow_list' <> @mirror@.settings() ->> 'allow_list' IS TRUE;
   PERFORM @mirror@.keep('aliases', @mirror@.united(@mirror@.aliases(), memory -> 'aliases'));
-  PERFORM @mirror@.keep('table_aliases', @mirror@.united(@mirror@.table_aliases(), memory -> 'table_aliases'));
-  PERFORM @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('choices', @mirror@.choices_with(memory)));
-  -- A new installation takes every table to be older than the patterns. So does a database that is restored to before
-  -- one of them, and it hands out the oids of the lost tables again.
-  PERFORM @mirror@.keep('settings', jsonb_set(@mirror@.settings(), '{excluded_columns}', coalesce(jsonb_object_agg(key,
-    value || jsonb_build_object('earlier_tables', CASE WHEN memory -> 'excluded_columns' -> key IS NULL THEN value -> 'earlier_tables'
-      WHEN same_database AND NOT @mirror@.had_forgotten(key, memory) THEN memory -> 'excluded_columns' -> key -> 'earlier_tables' ELSE '[]' END)), '{}')))
-  FROM jsonb_each(@mirror@.settings() -> 'excluded_columns');
-  PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, entry), '{}')) FROM (
-    WITH entries AS MATERIALIZED (
-      SELECT value, value ->> 'name' AS name,
-        (SELECT oid FROM pg_class WHERE same_database AND oid = (value ->> 'relation')::oid AND relkind IN ('r', 'p')) AS kept
-      FROM (SELECT * FROM jsonb_each(@mirror@.remembered()) UNION ALL
-        -- Under another name it may be another table, so nothing vouches for its columns.
-        SELECT key, CASE WHEN key !~ '^[0-9]+$' OR NOT same_database THEN value
-          WHEN value ->> 'name' <> @mirror@.qualified_name((value ->> 'relation')::oid) THEN value - 'last_column' ELSE value END
-        FROM jsonb_each(memory)
-        UNION ALL SELECT * FROM @mirror@.unwatched_copies(memory, same_database)) every WHERE key ~ '^[0-9]+$'),
-    named AS MATERIALIZED (SELECT * FROM @mirror@.named_tables())
-    SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg((CASE WHEN kept IS NULL THEN value - 'relation' ELSE value END)::text)))
-      || jsonb_build_object('name', @mirror@.qualified_name(id))
-    FROM entries LEFT JOIN named USING (name), coalesce(kept, named.oid) id WHERE id IS NOT NULL GROUP BY id) tables(id, entry);
-  PERFORM @mirror@.remember(false);
+  PERFORM @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('choices', @mirror@.choices_with(memory),
+    'allow_list', CASE WHEN supersedes THEN memory ELSE @mirror@.settings() END -> 'allow_list'));
+  IF @mirror@.excludes_anything() THEN
+    PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(key, coalesce(CASE WHEN supersedes THEN older.value ELSE own.value END, '{}')
+      || jsonb_strip_nulls(to_jsonb(@mirror@.merge_notes(key::oid, ARRAY[own.value::text, older.value::text])))), '{}'))
+    FROM jsonb_each(@mirror@.remembered()) own FULL JOIN jsonb_each(@mirror@.located(memory, same_database)) older USING (key);
+  END IF;
+  PERFORM @mirror@.remember(true);
 END $$;
 
--- Records the settings, and with each new pattern a stamp, the tables that are older than it and all that it names now.
+-- Records the settings. The first exclusion allows all that is there.
 CREATE OR REPLACE FUNCTION @mirror@.configure (wanted jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  former jsonb := @mirror@.settings();
+  in_copy boolean := @mirror@.message_prefix() IS NULL;
+  -- Up to 0.4.0 no record said what was allowed, and any allowance counted as an exact one.
+  upgrades boolean := NOT former ? 'allowances' AND (former -> 'excluded_columns' <> '{}' OR former -> 'excluded_tables' NOT IN ('{}', '[]')
+    OR to_regclass('@mirror@.excluded_columns') IS NOT NULL) IS TRUE;
+  kind text;
+  pattern text;
 BEGIN
-  wanted := wanted || jsonb_build_object('chosen_in', CASE WHEN wanted -> 'choice' = coalesce(@mirror@.settings() -> 'choice', '{}')
-    THEN @mirror@.settings() ->> 'chosen_in' ELSE pg_current_xact_id()::text END, 'choices', @mirror@.choices_with(wanted));
-  PERFORM @mirror@.keep('settings', jsonb_set(wanted, '{excluded_columns}', coalesce(jsonb_object_agg(key,
-    value || jsonb_build_object('stamp', CASE WHEN @mirror@.settings() -> 'excluded_columns' ? key
-      THEN @mirror@.settings() #>> ARRAY['excluded_columns', key, 'stamp'] ELSE gen_random_uuid()::text END, 'earlier_tables', coalesce(@mirror@.settings() #> ARRAY['excluded_columns', key, 'earlier_tables'],
-      to_jsonb(ARRAY(SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384))))), '{}')))
-  FROM jsonb_each(wanted -> 'excluded_columns');
+  FOR kind, pattern IN SELECT k.key, p.key FROM jsonb_each(wanted -> 'allowances') k, jsonb_each(k.value) p
+    WHERE former #> ARRAY['allowances', k.key, p.key, 'exact'] = 'true'
+      OR upgrades AND strpos(translate(former ->> ('allow_' || k.key), '()', '||'), translate(btrim(p.value ->> 'expression', '^$'), '()', '||')) > 0
+  LOOP
+    wanted := jsonb_set(wanted, ARRAY['allowances', kind, pattern, 'exact'], 'true');
+  END LOOP;
+  PERFORM @mirror@.keep('settings', wanted || jsonb_build_object('choices', @mirror@.choices_with(wanted),
+    'chosen_in', CASE WHEN wanted -> 'choice' = coalesce(former -> 'choice', '{}') THEN former ->> 'chosen_in' ELSE pg_current_xact_id()::text END,
+    'allow_list', CASE WHEN wanted -> 'excluded_tables' <> '{}' OR wanted -> 'excluded_columns' <> '{}' THEN coalesce(former ->> 'allow_list',
+      CASE WHEN upgrades AND (NOT in_copy OR former = '{}') THEN 'upgrade' ELSE gen_random_uuid()::text END) END));
+  IF in_copy THEN PERFORM @mirror@.keep('remembered', @mirror@.located(@mirror@.remembered(), false)); END IF;
+  IF former ->> 'allow_list' IS NULL AND @mirror@.excludes_anything() THEN
+    PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, coalesce(@mirror@.remembered() -> id::text, '{}')
+      || jsonb_build_object('allowed_by', ARRAY[''], 'columns', columns)), '{}')) FROM @mirror@.present_tables();
+  END IF;
   PERFORM @mirror@.remember(true);
 END $$;

@@ -7,7 +7,7 @@ DO $$ BEGIN
     CREATE TYPE @mirror@.table_note AS (
       -- Another oid than the table's means that it was restored, and that its columns may have other numbers.
       relation oid,
-      -- Columns past this number have not yet been compared with the names of excluded ones.
+      -- Unused. Without it, the application's DDL would fail if a node of version 0.3.0 put its functions back.
       last_column smallint,
       hidden @mirror@.hidden_column[],
       -- Set while the replica identity is FULL for the mirror's sake.
@@ -18,11 +18,9 @@ DO $$ BEGIN
     -- The patterns of source.exclude_tables that have named it, or a table that it was a partition of.
     ALTER TYPE @mirror@.table_note ADD ATTRIBUTE excluded_by text[];
   END IF;
-  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'named') THEN
-    -- The hidden columns that a pattern has named. The others may only share a name with an excluded one.
-    ALTER TYPE @mirror@.table_note ADD ATTRIBUTE named name[],
-      -- The columns of the former index, by which it is found once it is renamed.
-      ADD ATTRIBUTE former_key smallint[];
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'former_key') THEN
+    -- The columns of the former index, by which it is found once it is renamed.
+    ALTER TYPE @mirror@.table_note ADD ATTRIBUTE former_key smallint[];
   END IF;
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'was_root') THEN
     -- Set if it has hidden columns and was no partition when this was written.
@@ -45,7 +43,6 @@ BEGIN
     EXCEPTION WHEN data_exception OR feature_not_supported OR program_limit_exceeded OR statement_too_complex THEN
       CONTINUE;
     END;
-    merged.last_column := coalesce(merged.last_column, one.last_column);
     merged.was_root := CASE WHEN merged.was_root OR one.was_root THEN true END;
     IF one.hidden IS NOT NULL THEN
       merged.hidden := (SELECT array_agg(DISTINCT (number, name, patterns)::@mirror@.hidden_column) FROM (
@@ -54,9 +51,6 @@ BEGIN
     END IF;
     IF one.excluded_by IS NOT NULL THEN
       merged.excluded_by := ARRAY(SELECT unnest(merged.excluded_by) UNION SELECT unnest(one.excluded_by));
-    END IF;
-    IF one.named IS NOT NULL THEN
-      merged.named := ARRAY(SELECT unnest(merged.named) UNION SELECT unnest(one.named));
     END IF;
     IF merged.former_identity IS NULL THEN
       merged.former_identity := one.former_identity;

@@ -60,13 +60,15 @@ DECLARE
   full_may_stay boolean;
   parts oid[];
   part pg_class;
-  known @mirror@.table_note;
+  arrivals oid[];
   note @mirror@.table_note;
 BEGIN
   IF patiently THEN
     PERFORM @mirror@.hold(root) WHERE @mirror@.obstacle(root) IS NULL OR (@mirror@.owns(root)
       AND (EXISTS (SELECT FROM @mirror@.guards(root)) OR @mirror@.is_published(root)));
   END IF;
+  arrivals := @mirror@.arrivals(root);
+  IF arrivals <> '{}' THEN PERFORM @mirror@.note_unallowed(arrivals); END IF;
   obstacle := @mirror@.obstacle(root);
   wanted := obstacle IS NULL;
   IF obstacle = 'internal' THEN RETURN; END IF;
@@ -96,22 +98,7 @@ BEGIN
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
   END IF;
   FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind <> 'f' AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
-    note := @mirror@.note(part.oid);
-    known := note;
-    note.hidden := (SELECT array_agg(hidden) FROM @mirror@.hidden_columns(part.oid));
-    IF part.oid = root AND cardinality(parts) > 1 THEN
-      -- A table that has become a partition brings the values of its excluded columns along.
-      note.hidden := note.hidden || (SELECT array_agg(DISTINCT (attnum, attname, (hidden).patterns)::@mirror@.hidden_column)
-        FROM unnest(parts[2:]) other, @mirror@.hidden_columns(other) JOIN pg_attribute ON attrelid = root AND attname = (hidden).name
-        WHERE attnum NOT IN (SELECT number FROM unnest(note.hidden)) AND attname = ANY (@mirror@.brought_along(other)));
-    END IF;
-    note.named := CASE WHEN note.hidden IS NOT NULL THEN @mirror@.ever_named(part.oid) END;
-    note.was_root := CASE WHEN note.hidden IS NOT NULL AND part.oid = root THEN true END;
-    note.last_column := CASE WHEN @mirror@.settings() -> 'excluded_columns' <> '{}' AND (wanted OR cardinality(note.hidden) > 0)
-      THEN part.relnatts END;
-    -- What is remembered needs no trigger.
-    note.excluded_by := nullif(@mirror@.excluded_by(part.oid),
-      ARRAY(SELECT jsonb_array_elements_text(@mirror@.remembered() -> part.oid::text -> 'excluded_by')));
+    note := @mirror@.note_denials(part.oid, CASE WHEN part.oid = root THEN parts[2:] ELSE '{}' END, arrivals, @mirror@.note(part.oid));
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
       note := @mirror@.fit_identity(root, part, wanted, full_may_stay, note);
     END IF;
@@ -119,7 +106,7 @@ BEGIN
       PERFORM @mirror@.fit_guard(part.oid, wanted AND (@mirror@.settings() -> 'guard')::boolean, note);
     END IF;
     IF wanted AND part.oid = root THEN
-      PERFORM @mirror@.warn_of_withheld(root, known);
+      PERFORM @mirror@.warn_of_withheld_columns(root);
     END IF;
     unfit := unfit OR (wanted AND @mirror@.lacks_identity(part.oid));
   END LOOP;

@@ -27,7 +27,6 @@ FROM
       'triggers_as_installed',
       'former_notes',
       'aliases',
-      'table_aliases',
       'remembered'
     ]
   ) name

@@ -93,7 +93,7 @@ BEGIN
   ELSIF t.name !~ (@mirror@.settings() ->> 'include_tables') OR t.name ~ (@mirror@.settings() ->> 'exclude_tables') THEN
     RETURN 'excluded';
   ELSIF @mirror@.is_withheld(root, t.name) THEN
-    RETURN 'withheld, since it may hold the rows of an excluded table. To mirror it, add it to source.allow_tables';
+    RETURN 'withheld, since it may hold excluded values. To mirror it, add it to source.allow_tables';
   END IF;
   IF t.relkind = 'p' THEN
     t.relpersistence := CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))

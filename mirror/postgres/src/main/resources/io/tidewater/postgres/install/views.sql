@@ -70,7 +70,7 @@ BEGIN RETURN QUERY
     SELECT view, format('it reads %s, which is not mirrored', name) FROM uses JOIN parts USING (object)
     WHERE number IS NULL OR number = part OR @mirror@.uses_whole_row(view, object) OR @mirror@.may_use_whole_join(view)
     UNION SELECT relation, format('it uses %s, which may show what is excluded', routine) FROM below, @mirror@.blind_reader(relation) routine
-    WHERE routine IS NOT NULL AND (@mirror@.settings() -> 'excluded_columns' <> '{}' OR @mirror@.settings() -> 'excluded_tables' <> '{}')
+    WHERE routine IS NOT NULL AND @mirror@.excludes_anything()
     UNION SELECT uses.view, reason FROM above JOIN uses ON object = above.view)
   SELECT view, min(reason) FROM above WHERE view = ANY (targets) GROUP BY view;
 END $$;

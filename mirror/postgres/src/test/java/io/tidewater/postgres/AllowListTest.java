@@ -1,0 +1,187 @@
+package io.tidewater.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.postgres.install.Installation;
+import io.tidewater.testkit.Eventually;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Once anything is excluded, only what is allowed is mirrored. */
+class AllowListTest extends OnEachVersion {
+    private static final List<String> ID = List.of("1");
+    private static final List<String> USER = List.of("1|a@x");
+
+    private void excludeKeysAndPasswords() {
+        rig.sql("""
+                CREATE TABLE keys (id int PRIMARY KEY, key text); INSERT INTO keys VALUES (1, 'hidden');
+                CREATE TABLE users (id int PRIMARY KEY, email text, password text); INSERT INTO users VALUES (1, 'a@x', 'hidden')""");
+        rig.set("source.exclude_tables", "keys");
+        rig.set("source.exclude_columns", "users.password");
+    }
+
+    @Test
+    void newTablesAndColumnsStayOutUntilTheyAreAllowed() throws IOException {
+        excludeKeysAndPasswords();
+        rig.sql("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC; CREATE TABLE export AS SELECT 1 AS id");
+        rig.start();
+        rig.sql(
+                "CREATE TABLE backup AS TABLE keys; SELECT * INTO selected FROM users; CREATE TABLE child () INHERITS (keys)",
+                "EXPLAIN ANALYZE CREATE TABLE unseen AS TABLE keys",
+                "DROP TABLE export; CREATE TABLE export AS SELECT key AS id FROM keys",
+                "ALTER TABLE users ADD successor text; UPDATE users SET successor = password",
+                "ALTER TABLE users DROP email, ADD email text; UPDATE users SET email = password",
+                "ALTER TABLE users RENAME TO people");
+        assertThat(rig.contents()).isEqualTo(Map.of("people", ID));
+        assertThat(withheld())
+                .contains(
+                        "public.backup, public.child, public.export, public.selected, public.unseen. To mirror one, add it to source.allow_tables",
+                        "public.people.successor. To mirror one, add it to source.allow_columns");
+
+        restartWith("source.allow_tables", "selected", "source.allow_columns", "people.email");
+        rig.sql("ALTER TABLE selected ADD later text DEFAULT 'hidden'; ALTER TABLE selected RENAME TO chosen");
+        assertThat(rig.contents()).isEqualTo(Map.of("people", List.of("1|hidden"), "chosen", USER));
+
+        restartWith("source.allow_tables", "", "source.allow_columns", "");
+        assertThat(rig.contents()).isEqualTo(Map.of("people", ID));
+    }
+
+    @Test
+    void aWildcardLetsInWhatIsNewButNothingThatHasBeenExcluded() throws IOException {
+        excludeKeysAndPasswords();
+        rig.allowEverythingNew();
+        rig.start();
+        rig.stopCapture();
+        rig.sql(
+                "ALTER TABLE keys RENAME TO old_keys; ALTER TABLE users RENAME password TO digest",
+                "ALTER TABLE users ADD age int DEFAULT 7; CREATE TABLE sales AS SELECT 1 AS id");
+        restartWith();
+        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|a@x|7"), "sales", ID));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"on", "off"})
+    void newPartitionsAreMirroredUnlessTheyBringRowsThatAreNotAllowed(String guard) throws IOException {
+        excludeKeysAndPasswords();
+        rig.set("source.guard", guard);
+        rig.sql("CREATE TABLE log (id int, key text) PARTITION BY LIST (id); CREATE TABLE box (LIKE log) PARTITION BY LIST (id)");
+        rig.start();
+        rig.sql(
+                "CREATE TABLE log_1 PARTITION OF log FOR VALUES IN (1); INSERT INTO log VALUES (1, 'a')",
+                "CREATE TABLE log_2 (LIKE log); ALTER TABLE log ATTACH PARTITION log_2 FOR VALUES IN (2); INSERT INTO log VALUES (2, 'b')",
+                "CREATE TABLE copied AS TABLE keys; ALTER TABLE box ATTACH PARTITION copied DEFAULT");
+        List<String> log = List.of("1|a", "2|b");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER, "log", log));
+        restartWith();
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER, "log", log));
+
+        rig.sql("ALTER TABLE box DETACH PARTITION copied; ALTER TABLE log DETACH PARTITION log_1");
+        assertThat(rig.contents())
+                .isEqualTo(Map.of("users", USER, "log", List.of("2|b"), "log_1", List.of("1|a"), "box", List.of()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void whatIsRenamedAroundAMoveByDumpStaysOut(boolean uninstalls, boolean allowsEverythingNew)
+            throws IOException, SQLException {
+        excludeKeysAndPasswords();
+        rig.sql("""
+                CREATE TABLE swapped AS TABLE users; CREATE TABLE shifted AS TABLE users;
+                CREATE TABLE labels AS SELECT 1 AS id, 'shown' AS key; CREATE TABLE sales AS SELECT 1 AS id""");
+        rig.set("source.exclude_columns", "users.password,swapped.password,shifted.password");
+        if (allowsEverythingNew) {
+            rig.allowEverythingNew();
+        }
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        if (uninstalls) {
+            uninstallMirror();
+        }
+        rig.sql("""
+                DROP TABLE labels; ALTER TABLE keys RENAME TO labels; ALTER TABLE users RENAME password TO digest;
+                ALTER TABLE swapped RENAME email TO x; ALTER TABLE swapped RENAME password TO email; ALTER TABLE swapped RENAME x TO password;
+                ALTER TABLE shifted DROP email; ALTER TABLE shifted RENAME password TO email""");
+        rig.reloadFromDump();
+        rig.install();
+        restartWith();
+
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER, "swapped", ID, "shifted", ID, "sales", ID));
+    }
+
+    @Test
+    void whatIsMadeBetweenAnUninstallAndTheNextInstallStaysOut() throws IOException {
+        excludeKeysAndPasswords();
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        uninstallMirror();
+        rig.sql("CREATE TABLE backup AS TABLE keys; ALTER TABLE users ADD copy text; UPDATE users SET copy = password");
+        rig.install();
+        restartWith();
+
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER));
+    }
+
+    /** The mirror is new, so that the database's record alone decides. */
+    @Test
+    void anUpgradeKeepsWhatTheFourthReleaseMirroredAndWhatItWithheld() throws IOException {
+        excludeKeysAndPasswords();
+        SourceDatabase database = SourceDatabase.of(rig.config());
+        try (SourceConnection link = database.connect();
+                var script = new GZIPInputStream(
+                        Resources.getResource("install-0.4.0.sql.gz").openStream())) {
+            link.run(link.named(new String(script.readAllBytes(), UTF_8)));
+            link.update("SELECT @mirror@.configure(?::jsonb), @mirror@.keep_prefix(?)", """
+                    {"include_tables": ".*", "exclude_tables": "^public.keys$", "excluded_tables": {"keys": "^public.keys$"},
+                     "excluded_columns": {"users.password": {"column": "^public.users.password$", "name": "^password$"}},
+                     "allow_tables": "^()$", "allow_columns": "^(.*\\\\.doors\\\\..*)$", "choice": {}, "guard": true, "max_backlog": 1000000000}
+                    """, database.messagePrefix());
+            link.update("SELECT @mirror@.prepare_table('public.users'::regclass, true)");
+        }
+        rig.sql(
+                "CREATE TABLE backup AS TABLE users; EXPLAIN ANALYZE CREATE TABLE unseen AS TABLE users",
+                "CREATE TABLE doors AS SELECT 1 AS password; CREATE TABLE sales AS SELECT 1 AS id",
+                "ALTER TABLE keys RENAME TO old_keys; ALTER TABLE users RENAME password TO digest");
+        rig.set("source.allow_columns", "doors.*");
+        rig.start();
+        rig.sql("CREATE TABLE later AS TABLE old_keys");
+
+        assertThat(rig.contents())
+                .isEqualTo(Map.of("users", USER, "backup", USER, "unseen", USER, "doors", ID, "sales", ID));
+    }
+
+    /** Takes pairs of a setting and its value. */
+    private void restartWith(String... settings) throws IOException {
+        rig.stopCapture();
+        for (int i = 0; i < settings.length; i += 2) {
+            rig.set(settings[i], settings[i + 1]);
+        }
+        rig.startCapture();
+        Eventually.until("capture serves", () -> rig.report().serving());
+    }
+
+    private void uninstallMirror() {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+    }
+
+    private String withheld() {
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            return String.join(" ", Exclusions.withheld(link));
+        }
+    }
+}
