@@ -1,5 +1,6 @@
 package io.tidewater.cli.cluster;
 
+import io.tidewater.postgres.install.TestedVersions;
 import com.google.common.collect.Streams;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
@@ -190,6 +191,7 @@ public final class PostgresMirror {
                 .anyMatch(node -> admin.ask(node).join().up());
         Attributes earlier = captureIsUp ? Attributes.NONE : Exclusions.choice(inFile);
         var _ = ask(config, link -> {
+            TestedVersions.require(link, SourceDatabase.of(config));
             IncludedTables.requireMatches(link, config, earlier);
             if (Installation.exists(link)) {
                 InstalledSettings.requireMatches(link, config, earlier);

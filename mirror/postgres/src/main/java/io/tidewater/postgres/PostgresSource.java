@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.install.TestedVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -191,6 +192,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private Start plan(Server server, SourceConnection link, Optional<SourceCursor> cursor) {
         Optional<Bookmark> published = cursor.map(Bookmark::of);
 
+        TestedVersions.require(link, database);
         if (!Installation.exists(link)) {
             throw new UserError(
                     "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."

@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +14,21 @@ import org.junit.jupiter.api.Test;
 
 /** DDL after the snapshot of {@code verify} or the audit must not pass for a difference, nor writes for DDL. */
 class SourceDigestsTest extends OnEachVersion {
+    @Test
+    void rowsThatAUserSeesCountThoughTheyAreNotInTheTablesFile() {
+        rig.sql("CREATE TABLE t AS SELECT 1 AS v; CREATE TABLE elsewhere AS SELECT 2 AS v");
+        rig.start();
+        Snapshot mirror = rig.assertMirrored();
+
+        try (SourceDigests source = SourceDigests.take(rig.config(), SourceDatabase.of(rig.config()))) {
+            rig.sql("ALTER TABLE elsewhere INHERIT t"); // The snapshot does not show why.
+
+            Map<String, Long> rows = new HashMap<>();
+            source.compute(mirror.tables()).forEach((table, digest) -> rows.put(table.name(), digest.rows()));
+            assertThat(rows).isEqualTo(Map.of("t", 2L, "elsewhere", 1L));
+        }
+    }
+
     @Test
     void ddlSinceTheSnapshotIsToldFromWrites() {
         Map<String, String> changes = Map.of(

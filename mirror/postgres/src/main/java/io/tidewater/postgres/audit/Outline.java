@@ -29,6 +29,8 @@ import java.util.stream.Stream;
  * @param makers by leaf, the transaction that made its file, or a later one
  * @param rebuilt the leaves whose files look like the work of {@code SET LOGGED}
  * @param doubtful those whose files do not plainly come from a {@code TRUNCATE}
+ * @param obstacle why it cannot be mirrored now
+ * @param obstacleWriters the transactions that made it or its partitions other than ordinary tables
  * @param attached whether it is a partition now
  * @param detaching whether one of its partitions is being detached concurrently
  * @param columnWriters by number, the transactions that last wrote a column and gave it its stamp, for dropped ones too
@@ -45,6 +47,8 @@ record Outline(
         Map<Long, Long> makers,
         Set<Long> rebuilt,
         Set<Long> doubtful,
+        Optional<String> obstacle,
+        Set<Long> obstacleWriters,
         boolean attached,
         boolean detaching,
         Map<Integer, List<Long>> columnWriters,
@@ -108,6 +112,9 @@ record Outline(
      */
     Optional<String> unexplainedDamage(
             SourceTable known, Set<Long> awaited, Supplier<Set<Long>> writers, BiPredicate<Long, List<Long>> wrote) {
+        if (!obstacleWriters.isEmpty() && !writers.get().containsAll(obstacleWriters)) {
+            return Optional.of("where its rows are");
+        }
         List<Long> numbers = Stream.concat(
                         known.columns().stream()
                                 .filter(column -> !keeps(column))

@@ -226,6 +226,11 @@ final class UnseenDdl {
             onDamage.accept(table, "that it is no table of its own there");
             return;
         }
+        if (now.obstacle().isPresent()) {
+            requests.announce(known.oid());
+            catalog.copyAgain(table, "it is " + now.obstacle().get());
+            return;
+        }
         Optional<String> damage = now.damage(known);
         Set<Long> replaced =
                 catalog.files().replaced(known.leaves(), now.files()).keySet();

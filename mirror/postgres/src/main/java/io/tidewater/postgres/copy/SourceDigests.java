@@ -87,7 +87,8 @@ public final class SourceDigests implements AutoCloseable {
     }
 
     /**
-     * The digest of each table that should be mirrored.
+     * The digest of each table that should be mirrored. Its rows are counted as a user counts them, so it differs from the
+     * mirror's if some are not in the table's own files.
      *
      * @param mirrored the mirror's tables, which say only which columns it holds as text
      */
@@ -97,7 +98,14 @@ public final class SourceDigests implements AutoCloseable {
             for (long oid : Installation.tables(link)) {
                 SourceTable.describe(link, oid).ifPresent(source -> {
                     MirroredTable table = MirroredTable.create(0, source, false, textColumns(source, mirrored));
-                    digests.put(table.schema(), digest(readers, table));
+                    List<CompletableFuture<Long>> counts = Leaf.of(link, source.leaves()).stream()
+                            .map(leaf -> readers.submit(session -> session.visit(
+                                    leaf, Optional.of(snapshot), Duration.ZERO, SourceTableReader::countAsUser)))
+                            .toList();
+                    long hash = digest(readers, table).hash();
+                    digests.put(
+                            table.schema(),
+                            new RowDigest(counts.stream().mapToLong(PageSweep::resultOf).sum(), hash));
                 });
             }
         }

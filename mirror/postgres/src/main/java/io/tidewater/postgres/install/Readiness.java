@@ -18,8 +18,6 @@ import java.util.function.Function;
 
 /** Checks that a database can be mirrored, and says what mirroring will do to it. It changes nothing. */
 public final class Readiness {
-    private static final int MIN_VERSION = 150_000;
-
     private Readiness() {}
 
     /**
@@ -42,6 +40,7 @@ public final class Readiness {
     private static List<String> check(ClusterConfig config, Consumer<SourceConnection> checkExclusions) {
         SourceDatabase database = SourceDatabase.of(config);
         try (SourceConnection link = database.connect()) {
+            TestedVersions.require(link, database);
             List<String> problems = problems(link, config);
             if (problems.isEmpty()) {
                 problems.addAll(replicationProblem(database).stream().toList());
@@ -74,9 +73,6 @@ public final class Readiness {
         };
         long connections = config.get(Settings.SOURCE_COPY_WORKERS) + 15;
         String user = link.one("SELECT quote_ident(current_user)", row -> row.getString(1));
-        require.accept(
-                "current_setting('server_version_num')::int >= " + MIN_VERSION,
-                "Upgrade it to PostgreSQL 15 or later.");
         require.accept(
                 "current_setting('synchronous_standby_names') !~ '\\*'",
                 "Commits would wait for the mirror as for a standby. Name the standbys in synchronous_standby_names, without *.");

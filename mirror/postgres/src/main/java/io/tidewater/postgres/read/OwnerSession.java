@@ -89,9 +89,18 @@ public final class OwnerSession implements AutoCloseable {
                     "SELECT true FROM (%s) tested WHERE %s LIMIT 1".formatted(rows, test));
         }
 
-        /** A query for the owner to run next. */
+        /** Has one row: the count that a user gets, whose query names no pages and may be answered from elsewhere. */
+        CopyOut copyUsersCount() throws SQLException {
+            return asOwner(
+                    List.of(new Output("count(*)", PgType.INT8)), forOwner("SELECT count(*) FROM " + access.relation()));
+        }
+
         private String rows(String list, String condition) {
-            String query = "SELECT %s FROM ONLY %s WHERE %s".formatted(list, access.relation(), condition);
+            return forOwner("SELECT %s FROM ONLY %s WHERE %s".formatted(list, access.relation(), condition));
+        }
+
+        /** A query for the owner to run next. */
+        private String forOwner(String query) {
             // Going back to the savepoint undoes what the last query's functions have set.
             link.run("ROLLBACK TO visit");
             if (!access.isOwn() && !access.ownerSeesAll()) {

@@ -109,13 +109,28 @@ public final class SourceTableReader {
         return count[0];
     }
 
+    /** See {@link OwnerSession.Visit#copyUsersCount}. */
+    public static long countAsUser(OwnerSession.Visit visit) {
+        long[] count = {0};
+        forEachTuple(visit::copyUsersCount, (message, start) -> count[0] = Buffer.longAt(message, start + Integer.BYTES));
+        return count[0];
+    }
+
+    private interface Query {
+        CopyOut start() throws SQLException;
+    }
+
     private static void forEachTuple(
             OwnerSession.Visit visit,
             List<OwnerSession.Output> outputs,
             String condition,
             ObjIntConsumer<byte[]> consumer) {
+        forEachTuple(() -> visit.copy(outputs, condition), consumer);
+    }
+
+    private static void forEachTuple(Query query, ObjIntConsumer<byte[]> consumer) {
         try {
-            CopyOut copy = visit.copy(outputs, condition);
+            CopyOut copy = query.start();
             try {
                 int start = COPY_HEADER_BYTES;
                 for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {

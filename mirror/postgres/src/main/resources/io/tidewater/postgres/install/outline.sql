@@ -113,6 +113,7 @@ CREATE OR REPLACE FUNCTION @mirror@.versions () RETURNS TABLE (root bigint, vers
     UNION ALL SELECT root, 'detaching' FROM tables t JOIN pg_inherits ON inhparent = t.oid WHERE inhdetachpending
     UNION ALL SELECT root, r.oid::text FROM tables t JOIN pg_publication_rel r ON prrelid = t.oid
       JOIN pg_publication p ON p.oid = prpubid AND pubname = '@mirror@'
+    UNION ALL SELECT coalesce(pg_partition_root(relation), relation), reason FROM @mirror@.irregular_tables()
     UNION ALL SELECT 2, version::text FROM @mirror@.named_objects()
     UNION ALL SELECT 3, v::text FROM @mirror@.view_outlines() v
     UNION ALL SELECT 1, concat(indexrelid, ' ', i.xmin) FROM pg_index i JOIN pg_attribute a ON attrelid = indexrelid AND attnum = 1
@@ -143,9 +144,10 @@ CREATE OR REPLACE FUNCTION @mirror@.looks_rebuilt (leaf pg_class) RETURNS boolea
       FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = leaf.oid) AND NULL END
 $$;
 
--- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone, or not all logged.
+-- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE spellings json := @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid)));
+  obstacle text := @mirror@.obstacle(root);
 BEGIN RETURN (
   SELECT json_build_object(
     'last_column_number', relnatts, 'generation_stamp', @mirror@.generation_stamp(root), 'ties', @mirror@.ties(root),
@@ -155,6 +157,9 @@ BEGIN RETURN (
     'rebuilt', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND @mirror@.looks_rebuilt(c.*)),
     'doubtful', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
       AND (reltuples >= 0 OR @mirror@.looks_rebuilt(c.*) IS NULL)),
+    'obstacle', obstacle,
+    'obstacle_writers', ARRAY(SELECT writer::text::bigint FROM @mirror@.irregular_tables()
+      WHERE obstacle IS NOT NULL AND relation = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
     'attached', relispartition,
     'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhparent = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
     'column_writers', (SELECT coalesce(json_object_agg(attnum, ARRAY[xmin::text::bigint, @mirror@.stamp(root, attnum)]), '{}')
@@ -167,6 +172,5 @@ BEGIN RETURN (
     'spellings', spellings,
     'namesake', (SELECT other.oid::bigint FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
       WHERE other.relname = former_name::name AND nspname = former_schema::name))
-  FROM pg_class WHERE oid = root AND relpersistence = 'p'
-    AND NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND relpersistence <> 'p'));
+  FROM pg_class WHERE oid = root);
 END $$;

@@ -79,7 +79,7 @@ BEGIN
   ELSIF NOT wanted THEN
     IF published THEN
       RAISE WARNING 'Tidewater no longer mirrors %: it is %', root::regclass, obstacle;
-    ELSIF obstacle ~ '^(out of reach|withheld|in need)' THEN
+    ELSIF obstacle ~ '^(out of reach|withheld|in need|stored by|managed by)' THEN
       RAISE WARNING 'Tidewater does not mirror %: it is %', root::regclass, obstacle;
     END IF;
     -- In these cases the application's updates would fail meanwhile.

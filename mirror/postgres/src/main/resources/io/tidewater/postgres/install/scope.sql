@@ -77,34 +77,59 @@ CREATE OR REPLACE FUNCTION @mirror@.missing_grants (relation oid) RETURNS SETOF 
   ) needs(met, fix) WHERE c.oid = relation AND n.nspname = '@mirror@' AND NOT r.rolsuper AND NOT met
 $$;
 
+-- The tables that Citus or TimescaleDB answer queries of from elsewhere. Only an extension's own table is believed.
+CREATE OR REPLACE FUNCTION @mirror@.taken_over () RETURNS TABLE (relation oid, extension name, writer xid) LANGUAGE plpgsql STABLE ROWS 1 AS $$
+DECLARE list regclass;
+BEGIN
+  FOR extension, list IN SELECT extname, c.oid FROM pg_extension e
+    JOIN pg_class c ON relkind = 'r' AND relname = CASE extname WHEN 'citus' THEN 'pg_dist_partition' ELSE 'hypertable' END::name
+    JOIN pg_depend ON (classid, objid, refobjid, deptype) = ('pg_class'::regclass, c.oid, e.oid, 'e')
+    WHERE extname IN ('citus', 'timescaledb')
+  LOOP
+    RETURN QUERY EXECUTE format(CASE extension WHEN 'citus' THEN 'SELECT logicalrelid::oid, $1, xmin FROM %s' ELSE $query$
+      SELECT unnest(c.oid || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = c.oid)), $1, h.xmin
+      FROM %s h JOIN pg_namespace n ON nspname = schema_name JOIN pg_class c ON (relnamespace, relname) = (n.oid, table_name) $query$ END, list)
+    USING extension;
+  END LOOP;
+END $$;
+
+-- The tables and partitions that are not ordinary: the log may lack their rows, or a query finds them outside their own
+-- files. The writer is the transaction that made one so, or a later one. The look before each commit reads this too.
+CREATE OR REPLACE FUNCTION @mirror@.irregular_tables () RETURNS TABLE (relation oid, reason text, writer xid) LANGUAGE sql STABLE AS $$
+  SELECT oid, 'unlogged or foreign, so its changes are not in the log', xmin FROM pg_class
+  WHERE oid >= 16384 AND (relkind = 'f' OR relkind = 'r' AND relpersistence = 'u')
+  UNION ALL SELECT c.oid, format('stored by the access method %I, whose changes may not be in the log', amname), c.xmin
+  FROM pg_class c JOIN pg_am am ON am.oid = relam WHERE relkind = 'r' AND amhandler <> 'heap_tableam_handler'::regproc
+  UNION ALL SELECT inhparent, 'inherited from, so a query of it would miss the rows of its children', i.xmin
+  FROM pg_class parent JOIN pg_inherits i ON inhparent = parent.oid JOIN pg_class child ON child.oid = inhrelid
+  WHERE parent.relkind = 'r' AND parent.relhassubclass AND child.relpersistence <> 't'
+  UNION ALL SELECT objid, 'internal', xmin FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND refclassid = 'pg_extension'::regclass
+  UNION ALL SELECT relation, format('managed by the extension %s, which keeps its rows elsewhere', extension), writer FROM @mirror@.taken_over()
+$$;
+
 -- Why a table is not mirrored, or null if it is.
 CREATE OR REPLACE FUNCTION @mirror@.obstacle (root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  t record;
+  name text;
+  parts oid[];
+  irregularity text;
   clash text;
 BEGIN
-  SELECT nspname || '.' || relname AS name, relkind, relpersistence, relhassubclass INTO t
+  SELECT nspname || '.' || relname INTO name
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   WHERE c.oid = root AND relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't'
     AND nspname !~ '^(pg_|information_schema$|tidewater_[0-9a-f]{12}$)'
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = root AND deptype = 'e');
   IF NOT FOUND THEN
     RETURN 'internal';
-  ELSIF t.name !~ (@mirror@.settings() ->> 'include_tables') OR t.name ~ (@mirror@.settings() ->> 'exclude_tables') THEN
+  ELSIF name !~ (@mirror@.settings() ->> 'include_tables') OR name ~ (@mirror@.settings() ->> 'exclude_tables') THEN
     RETURN 'excluded';
-  ELSIF @mirror@.is_withheld(root, t.name) THEN
+  ELSIF @mirror@.is_withheld(root, name) THEN
     RETURN 'withheld, since it may hold excluded values. To mirror it, add it to source.allow_tables';
   END IF;
-  IF t.relkind = 'p' THEN
-    t.relpersistence := CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
-      AND (relpersistence <> 'p' OR relkind <> 'r')) THEN 'u' ELSE 'p' END;
-  END IF;
-  IF t.relpersistence <> 'p' THEN
-    RETURN 'unlogged or foreign, so its changes are not in the log';
-  ELSIF t.relkind = 'r' AND t.relhassubclass THEN
-    PERFORM FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid WHERE inhparent = root AND child.relpersistence <> 't';
-    IF FOUND THEN RETURN 'inherited from, so a query of it would miss the rows of its children'; END IF;
-  END IF;
+  parts := @mirror@.parts(root);
+  irregularity := (SELECT max(reason) FROM @mirror@.irregular_tables() WHERE relation = ANY (parts) AND reason <> 'internal');
+  IF irregularity IS NOT NULL THEN RETURN irregularity; END IF;
   clash := @mirror@.identity_clash(root);
   IF clash IS NOT NULL THEN
     RETURN format('in need of REPLICA IDENTITY FULL, under which %s. Give it a primary key, or exclude it', clash);
@@ -117,5 +142,5 @@ BEGIN
     RETURN NULL;
   END IF;
   RETURN (SELECT 'out of reach without ' || string_agg(DISTINCT fix, '; ')
-    FROM unnest(@mirror@.parts(root)) part, @mirror@.missing_grants(part) fix);
+    FROM unnest(parts) part, @mirror@.missing_grants(part) fix);
 END $$;

@@ -1,0 +1,108 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.postgres.install.Readiness;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Eventually;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Only what is known to be an ordinary table, on a server of a tested version, is mirrored. */
+class OrdinaryTablesTest extends OnEachVersion {
+    /** Two of PostgreSQL's own extensions get the names and the lists of tables that Citus and TimescaleDB have. */
+    private static final String STAND_INS = """
+            CREATE FUNCTION other_handler(internal) RETURNS table_am_handler LANGUAGE internal AS 'heap_tableam_handler';
+            CREATE ACCESS METHOD columnar TYPE TABLE HANDLER other_handler;
+            CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE SCHEMA lists;
+            CREATE TABLE lists.pg_dist_partition (logicalrelid regclass); ALTER EXTENSION citext ADD TABLE lists.pg_dist_partition;
+            CREATE TABLE lists.hypertable (schema_name name, table_name name); ALTER EXTENSION hstore ADD TABLE lists.hypertable;
+            UPDATE pg_extension SET extname = CASE extname WHEN 'citext' THEN 'citus' ELSE 'timescaledb' END
+            WHERE extname IN ('citext', 'hstore')""";
+
+    @Test
+    void theCheckSaysWhyATableIsLeftOut() {
+        rig.sql(STAND_INS, """
+                CREATE TABLE plain (id int); CREATE TABLE packed (id int) USING columnar;
+                CREATE TABLE mixed (id int) PARTITION BY LIST (id); CREATE TABLE cold PARTITION OF mixed DEFAULT USING columnar;
+                CREATE TABLE spread (id int); INSERT INTO lists.pg_dist_partition VALUES ('spread');
+                CREATE TABLE readings (id int); INSERT INTO lists.hypertable VALUES ('public', 'readings');
+                CREATE TABLE chunk () INHERITS (readings)""");
+
+        assertThat(String.join("\n", Readiness.check(rig.config())))
+                .contains(
+                        "Mirrors public.plain.",
+                        "public.packed (stored by the access method columnar",
+                        "public.mixed (stored by the access method columnar",
+                        "public.spread (managed by the extension citus",
+                        "public.readings (managed by the extension timescaledb",
+                        "public.chunk (managed by the extension timescaledb");
+    }
+
+    @Test
+    void aTableThatStopsBeingOrdinaryUnseenIsNotServedAtThatCommit() throws IOException {
+        Map<String, String> changes = Map.of(
+                "parent", "CREATE TABLE aside.child () INHERITS (#); INSERT INTO aside.child VALUES (2)",
+                "altered", "CREATE TABLE aside.other () INHERITS (#); INSERT INTO aside.other VALUES (2)",
+                "packed", "ALTER TABLE # SET ACCESS METHOD columnar",
+                "spread", "INSERT INTO lists.pg_dist_partition VALUES ('#')",
+                "readings", "INSERT INTO lists.hypertable VALUES ('public', '#')",
+                "adopted", "ALTER EXTENSION citus ADD TABLE #");
+        rig.set("source.audit_interval", "1h");
+        rig.set("source.tables", "public.*");
+        rig.sql(STAND_INS, "CREATE SCHEMA aside; CREATE TABLE marks (id int PRIMARY KEY)");
+        changes.keySet()
+                .forEach(name -> rig.sql(
+                        "CREATE TABLE # (id int PRIMARY KEY); INSERT INTO # VALUES (1)".replace("#", name)));
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
+
+        changes.forEach((name, change) -> {
+            boolean isAlteredLater = name.equals("altered");
+            if (isAlteredLater) {
+                rig.stopCaptureButKeepItsDisk();
+            }
+            rig.unannounced(change.replace("#", name) + "; INSERT INTO marks SELECT count(*) FROM marks");
+            long end = rig.endOfLog();
+            if (isAlteredLater) {
+                rig.sql("ALTER TABLE altered ADD n int");
+                rig.startCapture();
+            }
+            rig.caughtUp();
+            Snapshot then = rig.at(end);
+            assertThat(then.tables())
+                    .filteredOn(table -> MirrorRig.isReadable(then, table))
+                    .extracting(TableSchema::name)
+                    .contains("marks")
+                    .doesNotContain(name);
+        });
+        assertThat(rig.contents()).containsOnlyKeys("marks");
+    }
+
+    @Test
+    void anUntestedVersionIsRefused() throws IOException {
+        rig.sql("CREATE TABLE t AS SELECT 1 AS id");
+        rig.install();
+        rig.unannounced("""
+                ALTER FUNCTION pg_catalog.current_setting(text) RENAME TO true_setting;
+                CREATE FUNCTION pg_catalog.current_setting(text) RETURNS text
+                RETURN CASE $1 WHEN 'server_version_num' THEN '190000' ELSE true_setting($1) END""");
+        String refusal = "it is PostgreSQL 19, and this release of Tidewater has been tested only with 15 to 18";
+
+        assertThatThrownBy(() -> Readiness.check(rig.config())).hasMessageContaining(refusal);
+        rig.startCapture();
+        rig.awaitProblem(refusal);
+        assertThat(rig.query("SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"))
+                .isEmpty();
+
+        rig.unannounced(
+                "CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text RETURN true_setting($1)");
+        Eventually.until("capture serves", () -> rig.report().serving());
+        assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1")));
+    }
+}
