@@ -1,6 +1,5 @@
 package io.tidewater.cli.cluster;
 
-import io.tidewater.postgres.install.TestedVersions;
 import com.google.common.collect.Streams;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
@@ -28,6 +27,7 @@ import io.tidewater.postgres.install.LogBound;
 import io.tidewater.postgres.install.OtherMirror;
 import io.tidewater.postgres.install.PartingRecord;
 import io.tidewater.postgres.install.Readiness;
+import io.tidewater.postgres.install.TestedVersions;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.Attributes;
 import java.time.Duration;

@@ -48,11 +48,11 @@ public final class Settings {
     public static final Setting<String> SOURCE_ALLOW_TABLES = text(
             "source.allow_tables",
             "",
-            "PostgreSQL: tables to mirror although they were once excluded, under another name or as a partition.");
+            "PostgreSQL: once anything is excluded, the [later tables](postgresql.md#what-is-new-stays-out) to mirror.");
     public static final Setting<String> SOURCE_ALLOW_COLUMNS = text(
             "source.allow_columns",
             "",
-            "PostgreSQL: later columns to mirror although they are named like an excluded one, as a list such as `doors.pin`.");
+            "PostgreSQL: once anything is excluded, the later columns to mirror, as a list such as `users.nickname`.");
     public static final Setting<Long> SOURCE_REVISION = count(
             "source.revision",
             "1",

@@ -50,6 +50,10 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private static final Duration SILENCE = Duration.ofSeconds(30);
 
     private static final Duration DDL_POLL = Duration.ofMillis(100);
+
+    /** Capture's own notices are among what it waits for, and those are no problem to report. */
+    private static final int QUIET_DDL_POLLS = 20;
+
     private static final int TICKS_PER_LOOK_AT_TABLES = 10;
 
     /** What the database last said. */
@@ -273,8 +277,10 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     /** It has described its tables under the former settings, and those that it creates cannot yet be listed. */
     private void outlastOpenDdl(SourceConnection link) {
         var writers = new OpenWriters(link, List.of(Receipts.table(link)));
-        while (!writers.haveEnded(link)) {
-            lockWait = Optional.of("a table that is being created or altered");
+        for (int poll = 0; !writers.haveEnded(link); poll++) {
+            if (poll == QUIET_DDL_POLLS) {
+                lockWait = Optional.of("a table that is being created or altered");
+            }
             environment.sleep(DDL_POLL);
         }
         lockWait = Optional.empty();

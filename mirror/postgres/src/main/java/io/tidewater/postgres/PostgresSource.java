@@ -1,6 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.install.TestedVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -34,6 +33,7 @@ import io.tidewater.postgres.install.IncludedTables;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.RecordedChoice;
 import io.tidewater.postgres.install.StaleSettings;
+import io.tidewater.postgres.install.TestedVersions;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.OmittedValues;
 import io.tidewater.postgres.rows.RowIndex;

@@ -59,6 +59,18 @@ class AllowListTest extends OnEachVersion {
     }
 
     @Test
+    void aColumnThatAChangeOfTypeFillsFromAnExcludedOneIsWithheld() {
+        excludeKeysAndPasswords();
+        rig.start();
+        rig.sql(
+                "ALTER TABLE users ALTER email TYPE varchar(9) USING upper(email); UPDATE users SET password = 'hidden'");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|A@X")));
+
+        rig.sql("ALTER TABLE users ALTER COLUMN \"email\" SET DATA TYPE text USING email || users.password");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", ID));
+    }
+
+    @Test
     void aWildcardLetsInWhatIsNewButNothingThatHasBeenExcluded() throws IOException {
         excludeKeysAndPasswords();
         rig.allowEverythingNew();
@@ -76,7 +88,8 @@ class AllowListTest extends OnEachVersion {
     void newPartitionsAreMirroredUnlessTheyBringRowsThatAreNotAllowed(String guard) throws IOException {
         excludeKeysAndPasswords();
         rig.set("source.guard", guard);
-        rig.sql("CREATE TABLE log (id int, key text) PARTITION BY LIST (id); CREATE TABLE box (LIKE log) PARTITION BY LIST (id)");
+        rig.sql(
+                "CREATE TABLE log (id int, key text) PARTITION BY LIST (id); CREATE TABLE box (LIKE log) PARTITION BY LIST (id)");
         rig.start();
         rig.sql(
                 "CREATE TABLE log_1 PARTITION OF log FOR VALUES IN (1); INSERT INTO log VALUES (1, 'a')",

@@ -271,7 +271,10 @@ class LastingExclusionsTest extends OnEachVersion {
             String stored = hasRecord ? catalog : catalog.replace('"' + Exclusions.RECORD + '.', "\"other.");
             Exclusions.recall(
                     link, rig.config(), Json.parse(stored.getBytes(UTF_8), MirrorCatalog.Stored.class), false);
-            assertThat(Exclusions.withheld(link)).singleElement().asString().contains(hasRecord ? ": public.users.legacy." : ": public.users.id, public.users.legacy.");
+            assertThat(Exclusions.withheld(link))
+                    .singleElement()
+                    .asString()
+                    .contains(hasRecord ? ": public.users.legacy." : ": public.users.id, public.users.legacy.");
 
             // Without a record, there may have been a file from before the exclusion.
             String excluded = rig.config().get(Settings.SOURCE_EXCLUDE_COLUMNS);

@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -56,8 +57,8 @@ class OrdinaryTablesTest extends OnEachVersion {
         rig.set("source.tables", "public.*");
         rig.sql(STAND_INS, "CREATE SCHEMA aside; CREATE TABLE marks (id int PRIMARY KEY)");
         changes.keySet()
-                .forEach(name -> rig.sql(
-                        "CREATE TABLE # (id int PRIMARY KEY); INSERT INTO # VALUES (1)".replace("#", name)));
+                .forEach(name ->
+                        rig.sql("CREATE TABLE # (id int PRIMARY KEY); INSERT INTO # VALUES (1)".replace("#", name)));
         rig.expectRepairs();
         rig.start();
         rig.settled();
@@ -85,7 +86,8 @@ class OrdinaryTablesTest extends OnEachVersion {
     }
 
     @Test
-    void anUntestedVersionIsRefused() throws IOException {
+    void anUntestedVersionIsRefused() {
+        assumeTrue(version == 18, "The server must have all that its newest tested version has");
         rig.sql("CREATE TABLE t AS SELECT 1 AS id");
         rig.install();
         rig.unannounced("""

@@ -1,7 +1,6 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.scan.snapshot.Snapshot;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -105,7 +105,11 @@ public final class SourceDigests implements AutoCloseable {
                     long hash = digest(readers, table).hash();
                     digests.put(
                             table.schema(),
-                            new RowDigest(counts.stream().mapToLong(PageSweep::resultOf).sum(), hash));
+                            new RowDigest(
+                                    counts.stream()
+                                            .mapToLong(PageSweep::resultOf)
+                                            .sum(),
+                                    hash));
                 });
             }
         }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
@@ -12,10 +11,7 @@ import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.MirrorCatalog;
-import io.tidewater.postgres.schema.MirroredTable;
-import io.tidewater.postgres.schema.SourceTable;
 import io.tidewater.table.schema.Attributes;
-import io.tidewater.table.schema.ExcludedColumn;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -38,8 +38,8 @@ public record InstalledSettings(
     /** PostgreSQL's disk is not ours to measure, so {@code auto} means this much. */
     private static final long DEFAULT_MAX_BACKLOG = 32L << 30;
 
-    static final InstalledSettings NOTHING =
-            new InstalledSettings("^$", "^$", Map.of(), Map.of(), "^$", "^$", new Allowances(Map.of(), Map.of()), Attributes.NONE, false, 0);
+    static final InstalledSettings NOTHING = new InstalledSettings(
+            "^$", "^$", Map.of(), Map.of(), "^$", "^$", new Allowances(Map.of(), Map.of()), Attributes.NONE, false, 0);
 
     /** Regular expressions for {@code schema.table.column}, and for the name of a column that may be a copy of it. */
     public record Exclusion(String column, Optional<String> name) {}

@@ -92,7 +92,8 @@ public final class OwnerSession implements AutoCloseable {
         /** Has one row: the count that a user gets, whose query names no pages and may be answered from elsewhere. */
         CopyOut copyUsersCount() throws SQLException {
             return asOwner(
-                    List.of(new Output("count(*)", PgType.INT8)), forOwner("SELECT count(*) FROM " + access.relation()));
+                    List.of(new Output("count(*)", PgType.INT8)),
+                    forOwner("SELECT count(*) FROM " + access.relation()));
         }
 
         private String rows(String list, String condition) {

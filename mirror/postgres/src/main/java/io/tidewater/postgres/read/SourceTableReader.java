@@ -112,7 +112,8 @@ public final class SourceTableReader {
     /** See {@link OwnerSession.Visit#copyUsersCount}. */
     public static long countAsUser(OwnerSession.Visit visit) {
         long[] count = {0};
-        forEachTuple(visit::copyUsersCount, (message, start) -> count[0] = Buffer.longAt(message, start + Integer.BYTES));
+        forEachTuple(
+                visit::copyUsersCount, (message, start) -> count[0] = Buffer.longAt(message, start + Integer.BYTES));
         return count[0];
     }
 

@@ -1,6 +1,7 @@
 -- Which tables and columns are mirrored once anything is excluded: those that were there then, and those that an
 -- allowance has named since. What an exclusion has named stays out under any later name, unless an allowance spells
--- that name out. memory.sql keeps the record. Among patterns, '' stands for none in particular.
+-- that name out. memory.sql keeps the record.
+-- The allowance '' means that something was there at first, and the exclusion '' that it may hold what any excludes.
 DO $$ BEGIN
   -- Version 0.4.0 worked out some of what it withheld only when it was asked.
   IF to_regproc('@mirror@.unwatched_copies') IS NOT NULL THEN
@@ -174,6 +175,24 @@ BEGIN
   IF to_jsonb(note.excluded_by) = entry -> 'excluded_by' AND entry ->> 'name' = @mirror@.qualified_name(relation) THEN
     note.excluded_by := NULL;
   END IF;
+END $$;
+
+-- Notes the columns that a statement has given a type, if a USING in it names a hidden column. Only its text tells.
+CREATE OR REPLACE FUNCTION @mirror@.note_recomputed (root oid, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  words text := regexp_replace(' ' || lower(statement COLLATE "default") || ' ', '[^[:alnum:]_;]+', ' ', 'g');
+  expressions text := (SELECT string_agg(hit[1] || ' ', '') FROM regexp_matches(words, ' using( [^;]*)', 'g') hit);
+  recomputed jsonb;
+BEGIN
+  WITH columns AS MATERIALIZED (
+    SELECT hidden, mirrored, regexp_replace(' ' || lower((hidden).name::text COLLATE "default") || ' ', '[^[:alnum:]_]+', ' ', 'g') AS spelling
+    FROM @mirror@.judge_columns(root, false))
+  SELECT jsonb_agg(to_jsonb(hidden) || '{"patterns": [""]}') INTO recomputed FROM columns
+  WHERE mirrored AND strpos(replace(words, ' set data ', ' '), spelling || 'type ') > 0
+    AND EXISTS (SELECT FROM columns WHERE NOT mirrored AND strpos(expressions, spelling) > 0);
+  IF recomputed IS NULL THEN RETURN; END IF;
+  PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, jsonb_build_object('hidden', recomputed)::text]))
+  FROM unnest(@mirror@.parts(root)) part JOIN pg_class c ON c.oid = part WHERE relkind <> 'f' AND @mirror@.owns(part);
 END $$;
 
 -- Warns of the columns that this transaction has written and that stay out, although no exclusion names them.

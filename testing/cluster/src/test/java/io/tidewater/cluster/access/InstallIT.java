@@ -85,7 +85,8 @@ class InstallIT {
                 Connection source = postgres.connect("postgres")) {
             update(source, "CREATE TABLE audit (note text) PARTITION BY LIST (note)");
             try (TestCluster cluster = awaitingAnExclusion(postgres, source)) {
-                cluster.run("up", "--set", "source.exclude_tables=audit").succeeded();
+                cluster.run("up", "--set", "source.exclude_tables=audit", "--set", "source.allow_tables=*")
+                        .succeeded();
                 cluster.local().stop("capture-1");
                 update(source, """
                         CREATE TABLE detached PARTITION OF audit DEFAULT; ALTER TABLE audit DETACH PARTITION detached;

@@ -53,7 +53,12 @@ class ViewsIT {
                 COMMENT ON VIEW named_sales IS 'With names';
                 COMMENT ON COLUMN named_sales.amount IS 'Net'""");
         cluster = TestCluster.ofPostgres(
-                dir, postgres.url("postgres"), "source.exclude_columns=people.pin", "source.exclude_tables=hidden*");
+                dir,
+                postgres.url("postgres"),
+                "source.exclude_columns=people.pin",
+                "source.exclude_tables=hidden*",
+                "source.allow_tables=*",
+                "source.allow_columns=*");
         cluster.awaitPostgres();
         live = cluster.mirror("live");
     }
