@@ -99,7 +99,7 @@ public final class QueryEngine implements AutoCloseable {
                 results.get(job, query, () -> {
                     heavyRuns.increment();
                     query.noteSlow();
-                    return lastTurn(query, () -> JavaAnswer.held(slots, rows.get()));
+                    return lastTurn(query, () -> JavaAnswer.held(slots, query.elsewhere(rows)));
                 }),
                 query);
     }

@@ -2,11 +2,14 @@ package io.tidewater.engine;
 
 import io.tidewater.base.Environment;
 import io.tidewater.scan.Cancellation;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +65,15 @@ public final class RunningQuery implements Cancellation {
     /** DuckDB may take this long to notice an interrupt. */
     private static final Duration HALT_PATIENCE = Duration.ofSeconds(2);
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final String user;
     private final Cancellation client;
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
     private volatile @Nullable Halt halt;
     private volatile long enteredNanos;
+    private volatile LongSupplier timeElsewhere = () -> 0;
     private Runnable whenSlow = () -> {};
     private @Nullable Gate place;
     private @Nullable Gate waitingRoom;
@@ -123,6 +129,29 @@ public final class RunningQuery implements Cancellation {
         } finally {
             whenSlow = () -> {};
         }
+    }
+
+    /** Does a task that computes on other threads or in another process, where only its time can be measured. */
+    <T extends @Nullable Object> T elsewhere(Supplier<T> task) {
+        long before = nanosElsewhere();
+        long start = System.nanoTime();
+        timeElsewhere = () -> before + System.nanoTime() - start;
+        try {
+            return task.get();
+        } finally {
+            long total = nanosElsewhere();
+            timeElsewhere = () -> total;
+        }
+    }
+
+    /** The part of {@link #workNanos} that any thread may ask for, and that grows while a heavy query runs. */
+    public long nanosElsewhere() {
+        return timeElsewhere.getAsLong();
+    }
+
+    /** A clock for the query's own thread, which stands still while it waits for a place, a core or the store. */
+    public long workNanos() {
+        return THREADS.getCurrentThreadCpuTime() + nanosElsewhere();
     }
 
     void noteSlow() {

@@ -80,7 +80,7 @@ final class Workers implements AutoCloseable {
             try {
                 worker.awaitReady(query);
                 start = System.nanoTime();
-                return WorkerRun.start(worker, lane, call, scans, query);
+                return query.<@Nullable Outcome>elsewhere(() -> WorkerRun.start(worker, lane, call, scans, query));
             } catch (WorkerRun.Crowded _) {
                 if (wasCrowded) {
                     throw Failures.outOfRoom();

@@ -52,6 +52,11 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     }
 
     @Override
+    public Object definition(int tableId) {
+        return snapshot.definition(tableId);
+    }
+
+    @Override
     public void fetchAhead(List<ScanRequest> requests) {
         snapshot.fetchAhead(requests);
     }

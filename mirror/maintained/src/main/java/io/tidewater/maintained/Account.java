@@ -1,8 +1,11 @@
 package io.tidewater.maintained;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
 
-/** What a shape costs and what it saves, in nanoseconds of work. */
+/** What a shape costs and what it saves, in nanoseconds of work. Waiting is none, or a slow node would build ever more. */
 final class Account {
     /** After a shape has failed to pay, its query must run for so many times the loss before the next try. */
     private static final int BACKOFF = 10;
@@ -16,7 +19,7 @@ final class Account {
     /** A build may take so many times what was paid for it in advance. */
     private static final int BUILD_OVERRUN = 100;
 
-    private static final double RATE_NANOS = Duration.ofSeconds(20).toNanos();
+    private static final Duration DEMAND_MEMORY = Duration.ofSeconds(20);
 
     record Figures(long hits, long misses, long upkeepNanos, long plainNanos) {}
 
@@ -32,55 +35,62 @@ final class Account {
     private long debt;
     private long plainNanosWhenDropped;
 
-    // The scans that are under way, and the sum of their starts.
-    private long scanning;
-    private long scanStarts;
+    // What each scan that is under way has cost so far.
+    private final Set<LongSupplier> scanning = new HashSet<>();
+
+    // What all its runs took as scans, or would have.
+    private final RecentCores scanCores = new RecentCores(DEMAND_MEMORY);
 
     // Since it was last started.
     private long invested;
     private long credit;
     private long maxCredit;
     private long saved;
-    private double cores;
-    private long ratedNanos;
+    private final RecentCores upkeepCores = new RecentCores(Duration.ofSeconds(20));
 
     Account(Policy policy) {
         this.policy = policy;
     }
 
     /** A part of a statement saves nothing if the rest of it is what takes the time. */
-    synchronized void hit(long nanos) {
+    synchronized void hit(long nanos, long nowNanos) {
+        scanCores.add(Math.max(0, plainNanos - nanos), nowNanos);
         long worth = WORTH_OF_A_SCAN * Math.clamp(plainNanos - nanos, -plainNanos, plainNanos);
         hits++;
         saved = Math.max(0, saved + worth);
         credit = Math.min(maxCredit, credit + worth);
     }
 
-    synchronized void scanStarted(long nowNanos) {
+    synchronized void scanStarted(LongSupplier costSoFar) {
         misses++;
         runs++;
-        scanning++;
-        scanStarts += nowNanos;
+        scanning.add(costSoFar);
     }
 
     /** However it ended: a query that always runs out of time has the most to gain. */
-    synchronized void scanEnded(long startNanos, long nowNanos) {
-        scanning--;
-        scanStarts -= startNanos;
-        spent += nowNanos - startNanos;
-        timed(nowNanos - startNanos);
+    synchronized void scanEnded(LongSupplier costSoFar, long nanos, boolean answered, long nowNanos) {
+        scanning.remove(costSoFar);
+        spent += nanos;
+        scanCores.add(nanos, nowNanos);
+        if (answered || nanos > plainNanos) {
+            timed(nanos);
+        }
         if (runs >= policy.minRuns() && spent / runs > MISJUDGED * plainNanosWhenDropped) {
             debt = 0;
         }
     }
 
-    private long spentBy(long nowNanos) {
-        return spent + scanning * nowNanos - scanStarts;
+    private long spentSoFar() {
+        return spent + underWay();
+    }
+
+    private long underWay() {
+        return scanning.stream().mapToLong(LongSupplier::getAsLong).sum();
     }
 
     /** The mean of the runs since it was last dropped. */
-    synchronized long meanNanos(long nowNanos) {
-        return spentBy(nowNanos) / Math.max(1, runs);
+    synchronized long meanNanos() {
+        return spentSoFar() / Math.max(1, runs);
     }
 
     /** Forgets those runs. */
@@ -95,20 +105,19 @@ final class Account {
     }
 
     /** Whether running the query has by now cost about what building the shape from so many rows would. */
-    synchronized boolean justifies(long rows, long nowNanos) {
+    synchronized boolean justifies(long rows) {
         return runs >= policy.minRuns()
-                && spentBy(nowNanos) - debt
+                && spentSoFar() - debt
                         >= Math.max(
                                 policy.minSpent().toNanos(),
                                 rows * policy.buildPerRow().toNanos());
     }
 
-    synchronized void started(long nowNanos) {
+    synchronized void started() {
         invested = 0;
         saved = 0;
-        cores = 0;
-        ratedNanos = nowNanos;
-        maxCredit = Math.max(policy.credit().toNanos(), spentBy(nowNanos) - debt);
+        upkeepCores.reset();
+        maxCredit = Math.max(policy.credit().toNanos(), spentSoFar() - debt);
         credit = maxCredit;
     }
 
@@ -122,8 +131,7 @@ final class Account {
         credit -= building && invested == 0 ? 0 : nanos;
         invested += nanos;
         upkeepNanos += nanos;
-        cores = cores * Math.exp((ratedNanos - nowNanos) / RATE_NANOS) + (building ? 0 : nanos / RATE_NANOS);
-        ratedNanos = nowNanos;
+        upkeepCores.add(building ? 0 : nanos, nowNanos);
         return credit >= 0;
     }
 
@@ -144,12 +152,16 @@ final class Account {
         plainNanosWhenDropped = plainNanos;
         debt = BACKOFF * (saved > invested ? policy.minSpent().toNanos() : invested + debt / (BACKOFF / 2));
         startOver();
-        cores = 0;
     }
 
-    /** The share of a core that its upkeep has lately taken. */
+    /** The share of a core that its upkeep has lately taken, or took before it was dropped. */
     synchronized double cores() {
-        return cores;
+        return upkeepCores.last();
+    }
+
+    /** The share of a core that its runs have lately taken as scans, or would have. */
+    synchronized double scanCores(long nowNanos) {
+        return scanCores.at(nowNanos) + (double) underWay() / DEMAND_MEMORY.toNanos();
     }
 
     synchronized long saved() {

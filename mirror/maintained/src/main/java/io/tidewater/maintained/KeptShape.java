@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,12 @@ public final class KeptShape implements Upkeep.Listener {
     private static final long SCAN_NANOS_PER_ROW = 3;
 
     private static final String UNPROVEN = "it has not yet run for as long as building it would take";
+
+    /** By then a build has shown much of its size, and a slow one should keep no others waiting. */
+    private static final long START_OF_BUILD_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Asking for room means planning its scans, so a shape that was refused pauses for so many times {@link Policy#minSpent}. */
+    private static final int PAUSE_AFTER_REFUSAL = 20;
 
     private static final long IDLE_NANOS = Duration.ofMinutes(10).toNanos();
 
@@ -86,6 +93,12 @@ public final class KeptShape implements Upkeep.Listener {
 
     private volatile @Nullable Upkeep upkeep;
     private volatile String reason = UNPROVEN;
+    private volatile boolean wasDropped;
+    private volatile long dueNanos;
+    private volatile long startedNanos;
+    /** What its last life has shown, or zero. */
+    private volatile double bytesPerRow;
+
     private volatile boolean barred;
     private volatile long askedNanos;
     private volatile long rowsToBuild;
@@ -98,6 +111,7 @@ public final class KeptShape implements Upkeep.Listener {
         this.node = node;
         environment = node.environment;
         account = new Account(node.policy);
+        dueNanos = environment.nanoTime();
         int cores = Runtime.getRuntime().availableProcessors();
         scans = new Semaphore(Math.max(8, 2 * cores), true);
         scansWhileAwaited = new Semaphore(Math.max(2, cores / 4));
@@ -109,7 +123,7 @@ public final class KeptShape implements Upkeep.Listener {
     <T> T answer(Question question, Statement.Run run, Function<Finishing.Rows, T> found, Supplier<T> plain) {
         Snapshot snapshot = run.snapshot();
         if (barred) {
-            return miss(snapshot, plain);
+            return miss(run, plain);
         }
         long start = environment.nanoTime();
         askedNanos = start;
@@ -132,14 +146,12 @@ public final class KeptShape implements Upkeep.Listener {
                         // Otherwise all that had to wait would need the plain path, and make the next ones wait.
                         run.moveOn().run();
                     }
-                    long[] begun = {0};
-                    Optional<Finishing.Rows> rows = run.inTurn().apply(() -> {
-                        begun[0] = environment.nanoTime();
-                        return Work.ifAffordable(() -> rows(state, question, run.evaluator()));
-                    });
+                    long begun = run.query().workNanos();
+                    Optional<Finishing.Rows> rows =
+                            run.inTurn().apply(() -> Work.ifAffordable(() -> rows(state, question, run.evaluator())));
                     if (rows.isPresent()) {
                         T answer = found.apply(rows.get());
-                        account.hit(environment.nanoTime() - begun[0]);
+                        account.hit(run.query().workNanos() - begun, environment.nanoTime());
                         return answer;
                     }
                     untold = true;
@@ -234,7 +246,7 @@ public final class KeptShape implements Upkeep.Listener {
             }
         };
         try {
-            return Optional.of(run.query().ifSlow(whenSlow, () -> miss(run.snapshot(), plain)));
+            return Optional.of(run.query().ifSlow(whenSlow, () -> miss(run, plain)));
         } catch (Overtaken _) {
             return Optional.empty();
         } finally {
@@ -250,20 +262,25 @@ public final class KeptShape implements Upkeep.Listener {
                 && now.states().ceilingKey(snapshot.position()) != null;
     }
 
-    private <T> T miss(Snapshot snapshot, Supplier<T> plain) {
-        long start = environment.nanoTime();
-        account.scanStarted(start);
+    private <T> T miss(Statement.Run run, Supplier<T> plain) {
+        long elsewhere = run.query().nanosElsewhere();
+        LongSupplier costSoFar = () -> run.query().nanosElsewhere() - elsewhere;
+        account.scanStarted(costSoFar);
+        long begun = run.query().workNanos();
+        boolean answered = false;
         try {
-            considerIfDue(snapshot);
-            return plain.get();
+            considerIfDue(run.snapshot());
+            T answer = plain.get();
+            answered = true;
+            return answer;
         } finally {
-            account.scanEnded(start, environment.nanoTime());
-            considerIfDue(snapshot);
+            account.scanEnded(costSoFar, run.query().workNanos() - begun, answered, environment.nanoTime());
+            considerIfDue(run.snapshot());
         }
     }
 
     private void considerIfDue(Snapshot snapshot) {
-        if (upkeep == null && !barred && query.holdsAt(snapshot) && isDue()) {
+        if (upkeep == null && !barred && environment.nanoTime() - dueNanos >= 0 && query.holdsAt(snapshot) && isDue()) {
             consider(snapshot);
         }
     }
@@ -271,7 +288,7 @@ public final class KeptShape implements Upkeep.Listener {
     /** Starting from a checkpoint costs little, however many rows it stands for. */
     private boolean isDue() {
         boolean mayBeStored = isLong() && query.canBeStored() && !lookedForCheckpoint;
-        return account.justifies(mayBeStored ? 0 : rowsToBuild, environment.nanoTime());
+        return account.justifies(mayBeStored ? 0 : rowsToBuild);
     }
 
     private synchronized void consider(Snapshot snapshot) {
@@ -288,17 +305,42 @@ public final class KeptShape implements Upkeep.Listener {
         long now = environment.nanoTime();
         if (isLong()
                 && query.hasIndex(snapshot)
-                && (query.awaitsIndex(snapshot) || account.meanNanos(now) < FAST_BY_INDEX_NANOS)) {
+                && (query.awaitsIndex(snapshot) || account.meanNanos() < FAST_BY_INDEX_NANOS)) {
             reason = Recurring.INDEXED;
             account.startOver();
-        } else if (isDue() && node.admit(this, query.database())) {
-            boolean mayScan = account.justifies(rowsToBuild, now);
-            account.started(now);
-            checkedNanos = now;
-            var started = new Upkeep(query, node, isLong(), reach, this);
-            upkeep = started;
-            node.start("shape-" + id, () -> keep(started, mayScan));
+        } else if (isDue()) {
+            startedNanos = now;
+            node.admit(this, query.database()).ifPresentOrElse(this::refused, this::start);
         }
+    }
+
+    private void refused(String why) {
+        // Why it was dropped says more.
+        reason = wasDropped ? reason : why;
+        dueNanos = environment.nanoTime()
+                + PAUSE_AFTER_REFUSAL * node.policy.minSpent().toNanos();
+    }
+
+    private void start() {
+        boolean mayScan = account.justifies(rowsToBuild);
+        account.started();
+        checkedNanos = environment.nanoTime();
+        var started = new Upkeep(query, node, isLong(), reach, this);
+        upkeep = started;
+        node.start("shape-" + id, () -> keep(started, mayScan));
+    }
+
+    /** Until it is built, it claims what it is expected to take. */
+    ShapeBudget.Claim claim() {
+        long now = environment.nanoTime();
+        boolean built = isRunning() && !isBuilding();
+        long expected =
+                bytesPerRow > 0 ? (long) (bytesPerRow * (rowsToBuild + 1)) : node.budget.expectedBytes(rowsToBuild);
+        return new ShapeBudget.Claim(
+                built ? bytes() : Math.max(bytes(), expected),
+                account.scanCores(now),
+                account.cores(),
+                !built && now - startedNanos < START_OF_BUILD_NANOS);
     }
 
     private void keep(Upkeep started, boolean mayScan) {
@@ -321,6 +363,7 @@ public final class KeptShape implements Upkeep.Listener {
     private void dropped(String why) {
         LOG.info("Dropped shape {}: {}.", id, why);
         reason = barred ? reason : "it was dropped: " + why;
+        wasDropped = true;
         account.dropped();
         rowsToBuild = 0;
     }
@@ -390,6 +433,14 @@ public final class KeptShape implements Upkeep.Listener {
     void drop(String why) {
         Upkeep now = upkeep;
         if (now != null) {
+            if (!now.isStopped()) {
+                // A build that is cut short would have grown further. It may try again if it can have all the memory.
+                long bytes = now.states().isEmpty()
+                        ? Math.max(now.bytes(), Math.min(2 * now.bytes(), node.policy.memoryBytes()))
+                        : now.bytes();
+                bytesPerRow = bytes / (rowsToBuild + 1.0);
+            }
+
             now.stop(why);
         }
     }
@@ -397,6 +448,12 @@ public final class KeptShape implements Upkeep.Listener {
     boolean isRunning() {
         Upkeep now = upkeep;
         return now != null && !now.isStopped();
+    }
+
+    /** Whether it has been told to stop, and is about to. */
+    boolean isDropped() {
+        Upkeep now = upkeep;
+        return now != null && now.isStopped();
     }
 
     boolean isBuilding() {

@@ -2,19 +2,23 @@ package io.tidewater.maintained;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.MapMaker;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Metrics;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.plan.PlanKey;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import java.lang.ref.WeakReference;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -22,7 +26,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -42,14 +45,19 @@ public final class MaintainedQueries implements AutoCloseable {
     /** Besides its parameters. */
     private static final int WATCHED_BYTES = 2048;
 
+    private record Meaning(PlanKey plan, Definitions tables) {}
+
     private record Watched(WeakReference<Statement> statement, int bytes) {}
 
     final Mirror mirror;
     final ObjectStore store;
     final Environment environment;
     final Policy policy;
-    private final Set<Statement> statements =
-            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    final ShapeBudget budget;
+    /** A statement lasts for as long as a plan has it, or one of its shapes runs. */
+    private final Cache<Meaning, Statement> statements =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
     private final Set<KeptShape> running = ConcurrentHashMap.newKeySet();
     private final Set<Long> wrong = new ConcurrentSkipListSet<>();
     private final AtomicLong ids = new AtomicLong();
@@ -75,6 +83,7 @@ public final class MaintainedQueries implements AutoCloseable {
         this.store = store;
         this.environment = environment;
         this.policy = policy;
+        budget = new ShapeBudget(policy.memoryBytes(), policy.cores());
         STARTER.prestartCoreThread();
     }
 
@@ -82,15 +91,27 @@ public final class MaintainedQueries implements AutoCloseable {
         return policy;
     }
 
-    /** The caller keeps it for as long as it keeps the plan. */
-    public Statement statement(String sql, Translation translation, Function<Relation.Table, TableSchema> schemas) {
-        var statement = new Statement(this, sql, translation, schemas);
-        statements.add(statement);
-        return statement;
+    /**
+     * The caller keeps it for as long as it keeps the plan. DDL has every query translated anew, and those that still mean
+     * the same find their shapes here again.
+     *
+     * @param schemas the mirrored table that each scan of the plan reads
+     * @param at a snapshot with the schemas that it was translated by
+     */
+    public Statement statement(
+            String sql, Translation translation, Map<Relation.Table, TableSchema> schemas, Snapshot at) {
+        var definitions = new Definitions(
+                schemas.values().stream().map(TableSchema::id).sorted().toList(), at);
+        var meaning = new Meaning(PlanKey.of(translation.plan()), definitions);
+        // It is made outside the cache's lock, which other statements share.
+        Statement known = statements.getIfPresent(meaning);
+        Statement made = known != null ? known : new Statement(this, sql, translation, schemas, definitions);
+        return statements.get(meaning, _ -> made);
     }
 
     public List<KeptShape.Report> reports() {
-        return Stream.concat(running.stream(), statements.stream().flatMap(each -> each.shapes().stream()))
+        return Stream.concat(
+                        running.stream(), statements.asMap().values().stream().flatMap(each -> each.shapes().stream()))
                 .distinct()
                 .map(KeptShape::report)
                 // Values that came once do not recur.
@@ -125,13 +146,25 @@ public final class MaintainedQueries implements AutoCloseable {
                 shape, new Watched(new WeakReference<>(statement), Math.toIntExact(WATCHED_BYTES + parameterBytes)));
     }
 
-    synchronized boolean admit(KeptShape shape, Database database) {
-        boolean mustWait = shape.isLong() && running.stream().anyMatch(other -> other.isBuilding() && other.isLong());
-        return !closed
-                && !mustWait
-                && running.size() < MAX_RUNNING
-                && !mirror.outlook(database).snapshots().isEmpty()
-                && running.add(shape);
+    /** Counts the shape as running, or says why it may not start now. */
+    synchronized Optional<String> admit(KeptShape shape, Database database) {
+        if (closed || mirror.outlook(database).snapshots().isEmpty()) {
+            return Optional.of("the node is starting or stopping");
+        } else if (running.size() >= MAX_RUNNING) {
+            return Optional.of("the node has %d shapes already".formatted(MAX_RUNNING));
+        } else if (shape.isLong() && running.stream().anyMatch(other -> other.isBuilding() && other.isLong())) {
+            return Optional.of("another long build is under way");
+        }
+        Map<KeptShape, ShapeBudget.Claim> claims =
+                Maps.toMap(Sets.filter(running, other -> !other.isDropped()), KeptShape::claim);
+        return switch (budget.decide(shape.claim(), claims)) {
+            case ShapeBudget.Refused<KeptShape>(String reason) -> Optional.of(reason);
+            case ShapeBudget.Admitted<KeptShape>(List<KeptShape> displaced) -> {
+                displaced.forEach(other -> other.drop("another shape saves more with its memory"));
+                running.add(shape);
+                yield Optional.empty();
+            }
+        };
     }
 
     void start(String name, Runnable upkeep) {

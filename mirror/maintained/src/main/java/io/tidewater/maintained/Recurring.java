@@ -8,7 +8,6 @@ import io.tidewater.follow.Database;
 import io.tidewater.scan.run.TableRows;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.codec.ByteOutput;
-import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
@@ -18,27 +17,22 @@ import java.util.stream.IntStream;
 /**
  * All that the states of a shape are computed from, besides the rows.
  *
- * @param meaning tells statements of one text apart that compute differently
+ *
  * @param shape with nothing left to pin
  * @param read for each of its tables, the mirrored one
- * @param tables those of the snapshots at which the query means what it does, as does {@code attributes}
+ * @param statement stays findable for as long as this is kept, also when no session has its plan
  */
-record Recurring(
-        String sql,
-        String meaning,
-        Database database,
-        Shape shape,
-        List<TableSchema> read,
-        List<TableSchema> tables,
-        Attributes attributes) {
+record Recurring(Statement statement, Database database, Shape shape, List<TableSchema> read) {
     static final String INDEXED = "an index serves it";
 
     private static final double MOSTLY = 0.9;
 
-    /** Only snapshots of one timeline share a list of tables, so a state never outlives the log that it was made from. */
-    @SuppressWarnings("ReferenceEquality")
+    String sql() {
+        return statement.sql;
+    }
+
     boolean holdsAt(Snapshot snapshot) {
-        return snapshot.tables() == tables && snapshot.database() == attributes;
+        return statement.definitions.holdAt(snapshot);
     }
 
     Keeper keeper(Allowance allowance) {
@@ -82,7 +76,7 @@ record Recurring(
                 List.of(
                         String.valueOf(Recurring.class.getPackage().getImplementationVersion()),
                         database.name(),
-                        meaning,
+                        statement.meaning,
                         ShapeText.of(shape, (Shape.Totals) shape.content())),
                 out::writeString);
         out.writeList(read, table -> SchemaCodec.write(out, table));

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -25,7 +26,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One translation of a query that recurs, and its shapes. */
+/** A query that recurs, and its shapes. All translations that have the same plan and tables share one. */
 public final class Statement {
     private static final int MAX_SHAPES = 32;
     private static final int MAX_PINNED_BYTES = 1 << 20;
@@ -50,9 +51,13 @@ public final class Statement {
             Function<Supplier<Optional<Finishing.Rows>>, Optional<Finishing.Rows>> inTurn) {}
 
     private final MaintainedQueries node;
-    private final String sql;
-    private final String meaning;
-    private final Function<Relation.Table, TableSchema> schemas;
+    final String sql;
+    /** Tells statements apart that compute differently, in any process. */
+    final String meaning;
+
+    final Definitions definitions;
+
+    private final Map<Relation.Table, TableSchema> schemas;
     private final @Nullable Shape shape;
     private final String obstacle;
     private final Cache<List<Boolean>, Shape> switchedShapes = Caffeine.newBuilder()
@@ -66,8 +71,10 @@ public final class Statement {
             MaintainedQueries node,
             String sql,
             Translation translation,
-            Function<Relation.Table, TableSchema> schemas) {
+            Map<Relation.Table, TableSchema> schemas,
+            Definitions definitions) {
         this.node = node;
+        this.definitions = definitions;
         this.sql = sql;
         meaning = translation.sql();
         this.schemas = schemas;
@@ -168,14 +175,14 @@ public final class Statement {
                 widest = kept;
             }
         }
-        return widest != null || free == null ? widest : watching(free, unpinned, run.snapshot);
+        return widest != null || free == null ? widest : watching(free, unpinned);
     }
 
     private static boolean isBetter(KeptShape kept, KeptShape other) {
         return kept.isBuilding() == other.isBuilding() ? kept.floor() < other.floor() : other.isBuilding();
     }
 
-    private @Nullable KeptShape watching(Variant variant, Shape unpinned, Snapshot snapshot) {
+    private @Nullable KeptShape watching(Variant variant, Shape unpinned) {
         if (shapes.size() >= MAX_SHAPES && !shapes.containsKey(variant)) {
             shapes.values().removeIf(kept -> !kept.isRunning() && !kept.isBarred());
             if (shapes.size() >= MAX_SHAPES) {
@@ -185,10 +192,10 @@ public final class Statement {
         KeptShape watched = shapes.computeIfAbsent(variant, _ -> {
             Shape pinned = variant.pinned.isEmpty() ? unpinned : unpinned.pinnedTo(variant.switched, variant.pinned);
             List<TableSchema> read = pinned.tables().stream()
-                    .map(table -> schemas.apply(table.scan().table()))
+                    .map(table ->
+                            Objects.requireNonNull(schemas.get(table.scan().table())))
                     .toList();
-            return node.newShape(new Recurring(
-                    sql, meaning, variant.database, pinned, read, snapshot.tables(), snapshot.database()));
+            return node.newShape(new Recurring(this, variant.database, pinned, read));
         });
         node.noteWatched(watched, this, Footprint.of(variant.pinned));
         return watched;

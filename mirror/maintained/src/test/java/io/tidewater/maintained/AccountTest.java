@@ -3,6 +3,7 @@ package io.tidewater.maintained;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A shape is built while its window is empty and a scan takes a millisecond. Then the window fills. */
@@ -22,7 +23,7 @@ class AccountTest {
 
     AccountTest() {
         scan(60, MILLI);
-        account.started(now);
+        account.started();
         account.worked(MILLI, true, now);
     }
 
@@ -44,16 +45,17 @@ class AccountTest {
         account.dropped();
 
         scan(100, 2 * MILLI);
-        assertThat(account.justifies(0, now)).isFalse();
+        assertThat(account.justifies(0)).isFalse();
 
         scan(10, 30 * MILLI);
-        assertThat(account.justifies(0, now)).isTrue();
+        assertThat(account.justifies(0)).isTrue();
     }
 
     private void scan(int runs, long nanos) {
         for (int run = 0; run < runs; run++) {
-            account.scanStarted(now);
-            account.scanEnded(now, now + nanos);
+            LongSupplier scan = () -> 0;
+            account.scanStarted(scan);
+            account.scanEnded(scan, nanos, true, now);
             now += nanos;
         }
     }
@@ -62,7 +64,7 @@ class AccountTest {
     private boolean paysForAMinute() {
         for (int run = 0; run < 600; run++) {
             now += 100 * MILLI;
-            account.hit(0);
+            account.hit(0, now);
             if (!account.worked(33 * MILLI, false, now)) {
                 return false;
             }

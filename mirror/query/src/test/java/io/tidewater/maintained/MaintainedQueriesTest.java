@@ -3,6 +3,7 @@ package io.tidewater.maintained;
 import static io.tidewater.maintained.ShapedNode.EAGER;
 import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
@@ -217,6 +218,68 @@ class MaintainedQueriesTest {
             follower.step();
             return hasReason("cost more than it saved");
         });
+    }
+
+    @Test
+    void ddlDropsOnlyTheShapesOfItsTable() throws SQLException {
+        String byRegion = "SELECT region, count(*) FROM accounts WHERE id > ?::int GROUP BY 1 ORDER BY 1";
+        start(follower, EAGER);
+        runUntilHit(byRegion);
+        runUntilHit(BY_ACCOUNT);
+        long spared = node.shapes.reports().getFirst().id();
+
+        history.addColumnToOrders();
+        follower.step();
+        Eventually.until("that of the table is dropped", () -> hasReason("a schema changed"));
+        runUntilHit(byRegion);
+
+        assertThat(node.shapes.reports())
+                .filteredOn(report -> report.sql().contains("accounts"))
+                .extracting(KeptShape.Report::id, KeptShape.Report::state)
+                .containsExactly(tuple(spared, "maintained"));
+    }
+
+    @Test
+    void waitingDoesNotCountAsTheCostOfAScan() throws SQLException {
+        Mirror slow = Reflection.newProxy(Mirror.class, (_, method, arguments) -> {
+            Object result = method.invoke(follower, arguments);
+            return result instanceof Read read ? delayed(read) : result;
+        });
+        start(
+                slow,
+                new Policy(
+                        1 << 30,
+                        4,
+                        1,
+                        Duration.ofHours(1),
+                        Duration.ZERO,
+                        EAGER.credit(),
+                        Duration.ZERO,
+                        EAGER.builds()));
+
+        for (int run = 0; run < 4; run++) {
+            outcome(live, BY_ACCOUNT, List.of(run));
+        }
+
+        assertThat(skipped.get()).isGreaterThan(Duration.ofHours(2).toNanos());
+        assertThat(node.shapes.reports())
+                .singleElement()
+                .extracting(KeptShape.Report::reason)
+                .asString()
+                .contains("not yet run");
+    }
+
+    /** Each of its scans takes an hour by the shapes' clock. */
+    private Read delayed(Read read) {
+        Snapshot snapshot = Reflection.newProxy(Snapshot.class, (_, method, arguments) -> {
+            skipped.addAndGet(
+                    method.getName().equals("scan") ? Duration.ofHours(1).toNanos() : 0);
+            return method.invoke(read.snapshot(), arguments);
+        });
+        return Reflection.newProxy(
+                Read.class,
+                (_, method, arguments) ->
+                        method.getName().equals("snapshot") ? snapshot : method.invoke(read, arguments));
     }
 
     @Test

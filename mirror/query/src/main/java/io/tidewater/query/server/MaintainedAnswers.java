@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeContext;
@@ -27,10 +28,12 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SystemRows;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.TableSchema;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -52,7 +55,6 @@ final class MaintainedAnswers {
     private final SpotChecks checks;
     private final Counter hits;
 
-    /** Plans are equal only to themselves, so a shape is only ever used for the very plan that it was read from. */
     private final Cache<QueryPlan, Form> forms =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
@@ -87,9 +89,9 @@ final class MaintainedAnswers {
     }
 
     /** Empty if neither the query nor any part of it has a shape. */
-    Optional<Form> formOf(QueryPlan plan) {
-        return Optional.of(plan)
-                .filter(this::isEligible)
+    Optional<Form> formOf(BoundQuery query) {
+        return Optional.of(query)
+                .filter(_ -> isEligible(query.plan()))
                 .map(this::form)
                 .filter(form -> form.rest != null || form.whole.hasShape());
     }
@@ -159,7 +161,7 @@ final class MaintainedAnswers {
         if (!isEligible(query.plan())) {
             return Statement.Verdict.no("its answer depends on more than the rows of mirrored tables");
         }
-        Form form = form(explained(query.plan()));
+        Form form = form(query);
         if (form.rest == null) {
             return form.whole.explain(run(query));
         }
@@ -171,30 +173,21 @@ final class MaintainedAnswers {
                 parts.stream().map(Statement.Verdict::text).collect(Collectors.joining("; ", "in parts: ", "")));
     }
 
-    /** The text of an explained query has spaces in place of EXPLAIN, so its runs have a plan of their own. */
-    private QueryPlan explained(QueryPlan plan) {
-        return forms.asMap().keySet().stream()
-                .filter(other -> other.namespace().equals(plan.namespace())
-                        && other.sql().strip().equals(plan.sql().strip())
-                        && other.translation().sql().equals(plan.translation().sql()))
-                .min(Comparator.comparingInt(other -> other.sql().length()))
-                .orElse(plan);
-    }
-
     private boolean isEligible(QueryPlan plan) {
         return shapes.policy().memoryBytes() > 0
                 && plan.isRepeatable()
                 && !plan.translation().scans().isEmpty();
     }
 
-    private Form form(QueryPlan plan) {
-        return forms.get(plan, _ -> {
-            Statement whole = statement(plan);
+    private Form form(BoundQuery query) {
+        return forms.get(query.plan(), plan -> {
+            Snapshot at = query.scope().snapshot();
+            Statement whole = statement(plan, at);
             Optional<ShapedParts> found = whole.hasShape()
                     ? Optional.empty()
                     : ShapedParts.of(plan.translation().plan());
             try {
-                return found.map(parts -> inParts(plan, whole, parts)).orElse(new Form(whole, List.of(), null));
+                return found.map(parts -> inParts(plan, whole, parts, at)).orElse(new Form(whole, List.of(), null));
             } catch (PgException _) {
                 // A part may use a column that the whole never needs, and that cannot be translated.
                 return new Form(whole, List.of(), null);
@@ -202,14 +195,14 @@ final class MaintainedAnswers {
         });
     }
 
-    private Form inParts(QueryPlan plan, Statement whole, ShapedParts found) {
+    private Form inParts(QueryPlan plan, Statement whole, ShapedParts found, Snapshot at) {
         QueryPlan rest = derived(plan, found.rest());
         List<Relation.Table> read = Lists.transform(rest.translation().scans(), ScanPlan::table);
         List<Part> parts = found.parts().stream()
                 .filter(part -> read.contains(part.table()))
                 .map(part -> {
                     QueryPlan own = derived(plan, part.query());
-                    return new Part(statement(own), own, part.table());
+                    return new Part(statement(own, at), own, part.table());
                 })
                 .toList();
         return new Form(whole, parts, parts.isEmpty() ? null : rest);
@@ -223,12 +216,12 @@ final class MaintainedAnswers {
                 Translator.derived(plan.translation(), select, table -> namespace.mirrored(table) != null));
     }
 
-    private Statement statement(QueryPlan plan) {
-        RelationNamespace namespace = plan.namespace();
-        return shapes.statement(
-                plan.sql(),
-                plan.translation(),
-                table -> Objects.requireNonNull(namespace.mirrored(table)).schema());
+    private Statement statement(QueryPlan plan, Snapshot at) {
+        Map<Relation.Table, TableSchema> schemas = Maps.toMap(
+                Lists.transform(plan.translation().scans(), ScanPlan::table),
+                table ->
+                        Objects.requireNonNull(plan.namespace().mirrored(table)).schema());
+        return shapes.statement(plan.sql(), plan.translation(), schemas, at);
     }
 
     private Statement.Run run(BoundQuery query) {

@@ -45,10 +45,7 @@ final class Router {
     private Route routeOfManyRows(BoundQuery query) {
         return query.plan().isFirstRun()
                 ? routeOfScan(query)
-                : maintained
-                        .formOf(query.plan())
-                        .<Route>map(Route.Maintained::new)
-                        .orElseGet(() -> routeOfScan(query));
+                : maintained.formOf(query).<Route>map(Route.Maintained::new).orElseGet(() -> routeOfScan(query));
     }
 
     private Route routeOfScan(BoundQuery query) {
@@ -94,10 +91,7 @@ final class Router {
         Route route = query.plan()
                 .lookup()
                 .<Route>map(Route.ByKey::new)
-                .or(() -> maintained
-                        .formOf(query.plan())
-                        .filter(_ -> shapes.answers())
-                        .map(Route.Maintained::new))
+                .or(() -> maintained.formOf(query).filter(_ -> shapes.answers()).map(Route.Maintained::new))
                 .orElseGet(() -> routeOfScan(query));
         String name = switch (route) {
             case Route.ByKey _ -> "by key";

@@ -76,10 +76,11 @@ final class SpotChecks {
     }
 
     private void check(BoundQuery query, KeptShape shape, Finishing.Rows rows, long start) {
+        long workBefore = query.running().workNanos();
         try {
             QueryEngine.work(Cancellation.NONE, () -> Work.ifAffordable(() -> agree(query, rows)))
                     .ifPresent(agreed -> {
-                        shape.checked(agreed, environment.nanoTime() - start);
+                        shape.checked(agreed, query.running().workNanos() - workBefore);
                         done.increment();
                     });
         } catch (RuntimeException e) {

@@ -190,6 +190,14 @@ public final class MirrorSnapshot implements Snapshot {
                         : parts(tableId).contents());
     }
 
+    @Override
+    public Object definition(int tableId) {
+        return List.of(
+                caches.loading(),
+                Optional.ofNullable(schemas.byId().get(tableId)),
+                schemas.copying().contains(tableId));
+    }
+
     public TableParts parts(int tableId) {
         return tables.computeIfAbsent(tableId, this::listTable);
     }

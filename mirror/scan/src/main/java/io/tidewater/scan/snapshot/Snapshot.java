@@ -38,6 +38,14 @@ public interface Snapshot {
         return position().value();
     }
 
+    /**
+     * Equal for two snapshots only if they come from one loading of the logs, and the table has the same schema in both, and
+     * is being copied in both or neither. The table need not exist.
+     */
+    default Object definition(int tableId) {
+        return tables();
+    }
+
     /** The split that yields the rows which pass a request's filter. Planning it reads nothing but a feed's pages. */
     Split plan(ScanRequest request);
 

@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 
 /** The caches of the tables that queries have used lately. Any other table costs this node nothing but its metadata. */
 public final class TableCaches {
+    private final Object loading = new Object();
     private final Storage storage;
     private final DeleteVectors vectors;
     private final IndexReader indexReader;
@@ -25,6 +26,11 @@ public final class TableCaches {
         this.vectors = vectors;
         indexReader = new IndexReader(storage);
         indexDemand = new IndexDemand(storage.environment());
+    }
+
+    /** Stands for the loading of the logs that these caches belong to, without keeping them alive. */
+    public Object loading() {
+        return loading;
     }
 
     public Storage storage() {
