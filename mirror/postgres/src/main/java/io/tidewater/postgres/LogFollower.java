@@ -127,7 +127,7 @@ final class LogFollower implements AutoCloseable {
         this.lineage = start.lineage();
         this.standbys = new Standbys(database);
         this.receipts = new Receipts(database);
-        this.catalog = new MirrorCatalog(start.catalog(), mirrorWriter);
+        this.catalog = new MirrorCatalog(environment, start.catalog(), mirrorWriter);
         this.housekeeper = new Housekeeper(database, start.keptAttributes(), this::leaveSlot);
         this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
         this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper);

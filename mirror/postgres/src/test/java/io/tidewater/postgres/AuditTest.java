@@ -152,7 +152,7 @@ class AuditTest extends OnEachVersion {
         rig.start();
         rig.settled();
         rig.stopCapture();
-        var asleep = new MirrorCatalog(storedCatalog(), null); // It must write nothing.
+        var asleep = new MirrorCatalog(Environment.SYSTEM, storedCatalog(), null); // It must write nothing.
         long inHand = rig.endOfLog();
         rig.sql("ALTER TABLE t ADD n int");
         rig.startCapture();

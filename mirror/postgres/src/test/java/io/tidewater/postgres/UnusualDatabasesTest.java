@@ -181,15 +181,20 @@ class UnusualDatabasesTest extends OnEachVersion {
 
     @ParameterizedTest
     @CsvSource({"SQL_ASCII, e9", "WIN1252, 81"})
-    void textWithoutAFormInUtf8HoldsTheMirrorOnlyUntilItIsCorrected(String encoding, String hex, @TempDir Path folder)
+    void textWithoutAFormInUtf8ClosesOnlyItsTableUntilItIsCorrected(String encoding, String hex, @TempDir Path folder)
             throws Exception {
         try (var legacy = new MirrorRig(postgres, folder, "ENCODING " + encoding + " TEMPLATE template0")) {
             legacy.sql("CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t VALUES (1, 'é')");
+            legacy.sql("CREATE TABLE other (id int PRIMARY KEY)");
             legacy.start();
             legacy.sql("INSERT INTO t VALUES (2, E'\\x" + hex + "')");
             legacy.awaitProblem("public.t holds text that cannot be converted to UTF-8");
-            Snapshot held = legacy.published();
-            assertThat(MirrorRig.rows(held, MirrorRig.table(held, "t"))).containsExactly("1|é");
+            legacy.sql("INSERT INTO other VALUES (1)");
+            legacy.caughtUp();
+            Snapshot mirror = legacy.published();
+            assertThat(MirrorRig.rows(mirror, MirrorRig.table(mirror, "other"))).containsExactly("1");
+            assertThat(MirrorRig.isReadable(mirror, MirrorRig.table(mirror, "t")))
+                    .isFalse();
             legacy.sql("UPDATE t SET s = 'corrected' WHERE id = 2");
             legacy.assertMirrored();
         }

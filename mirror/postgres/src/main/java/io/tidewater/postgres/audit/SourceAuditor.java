@@ -19,7 +19,6 @@ import io.tidewater.scan.snapshot.ExactReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -84,11 +83,7 @@ public final class SourceAuditor implements AutoCloseable {
     private boolean hasLooked;
     private long commitInHand;
 
-    /** By oid. */
-    private final Map<Long, String> repairing = new TreeMap<>();
-
     private @Nullable CompletableFuture<Optional<Round>> round;
-    private volatile List<String> status = List.of();
 
     // Of the background thread.
     private final Misses misses = new Misses();
@@ -136,7 +131,7 @@ public final class SourceAuditor implements AutoCloseable {
 
     /** DDL whose receipts are lost looks unseen too. So does that which has already asked for a new copy. */
     private void repairUnseen(MirroredTable table, String damage) {
-        if (catalog.isPending(table) || (!hasLooked && receipts.hadGap())) {
+        if (catalog.isCopying(table) || (!hasLooked && receipts.hadGap())) {
             catalog.copyAgain(table, "it differs from the source in " + damage);
         } else {
             repair(table, damage);
@@ -156,11 +151,6 @@ public final class SourceAuditor implements AutoCloseable {
             }
         }
         recheck.step(table -> repair(table, "its rows"));
-        if (repairing
-                .keySet()
-                .removeIf(oid -> catalog.find(oid).filter(catalog::isPending).isEmpty())) {
-            status = List.copyOf(repairing.values());
-        }
     }
 
     private void start(long endOfCommit) {
@@ -184,7 +174,7 @@ public final class SourceAuditor implements AutoCloseable {
                 continue;
             }
             requests.announce(finding.oid());
-            if (table != null && finding.damage().isPresent() && !catalog.isPending(table)) {
+            if (table != null && finding.damage().isPresent() && !catalog.isCopying(table)) {
                 repair(table, finding.damage().get());
             }
         }
@@ -194,14 +184,10 @@ public final class SourceAuditor implements AutoCloseable {
         if (receipts.areOvertaken(commitInHand)) {
             throw new ResumeRequest("another capture node has read further");
         }
-        String sentence =
-                "The audit found that %s differs from the source in %s. It is not served until it has been copied again."
-                        .formatted(table.source(), damage);
-        LOG.warn("{}", sentence);
+        String cause = "the audit found that %s differs from the source in %s".formatted(table.source(), damage);
+        LOG.warn("A table is not served until it has been copied again: {}", cause);
         repairs.increment();
-        repairing.put(table.source().oid(), sentence);
-        status = List.copyOf(repairing.values());
-        catalog.copyAgain(table, "the audit found a difference");
+        catalog.copyAgain(table, cause);
     }
 
     /** A failure here must not stop capture. */
@@ -268,9 +254,9 @@ public final class SourceAuditor implements AutoCloseable {
         }
     }
 
-    /** A sentence on each table that is being repaired or cannot be compared. Any thread may ask this and the counts. */
+    /** A sentence on each table that cannot be compared. Any thread may ask this and the counts. */
     public List<String> status() {
-        return Stream.concat(status.stream(), misses.sentences().stream()).toList();
+        return misses.sentences();
     }
 
     public long comparedRows() {

@@ -94,6 +94,18 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     abstract CopyProgress progress();
 
+    /** A sentence for {@code status}. */
+    String describe(MirroredTable table) {
+        return "Copying %s: %s."
+                .formatted(
+                        table.source(),
+                        sweep != null && sweep.pagesLeft().isPresent()
+                                ? "%d%%, %,d rows".formatted(sweep.percent(), rows)
+                                : isLoading()
+                                        ? "looking up the rows that the mirror has"
+                                        : "waiting for transactions that use it to end");
+    }
+
     /** Whether it can still finish the table, which has kept its id. */
     boolean suits(MirroredTable now) {
         return true;

@@ -41,7 +41,7 @@ public final class UnlistedRelations {
     public void changed(long leaf, boolean listed) {
         for (MirroredTable table : suspects(leaf, listed)) {
             // A copy checks its table's description when it begins.
-            if (!catalog.isPending(table) || isUnderWay.test(table.id())) {
+            if (!catalog.isClosed(table) || isUnderWay.test(table.id())) {
                 requests.announce(table.source().oid());
                 catalog.copyAgain(table, "the mirror cannot tell whether a changed partition is one of its own");
             }

@@ -256,7 +256,7 @@ public final class ChangeDecoder {
             stray(leaf);
             return;
         }
-        boolean isCopied = catalog.isPending(table) || table.lacks(leaf);
+        boolean isCopied = catalog.isClosed(table) || table.lacks(leaf);
         if (isCopied ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
             return;
         }
@@ -332,7 +332,7 @@ public final class ChangeDecoder {
             }
             if (!leaves.containsAll(table.source().leaves()) || !table.lacking().isEmpty()) {
                 upkeep.truncated(table, leaves);
-            } else if (catalog.isPending(table)) {
+            } else if (catalog.isClosed(table)) {
                 copier.truncated(table);
             } else {
                 mirrorWriter.truncate(table);
@@ -342,7 +342,7 @@ public final class ChangeDecoder {
     }
 
     private boolean wants(MirroredTable table) {
-        return catalog.isPending(table)
+        return catalog.isClosed(table)
                 ? copier.wants(table, table.source().leaves().getFirst(), startOfCommit, alreadyPublished)
                 : !alreadyPublished;
     }

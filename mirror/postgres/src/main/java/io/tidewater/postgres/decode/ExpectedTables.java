@@ -129,7 +129,7 @@ final class ExpectedTables {
 
     private @Nullable MirroredTable assume(long leaf) {
         MirroredTable table = lookUp(leaf);
-        return table != null && !catalog.isPending(table) && early.accepts(table) && add(new Assumed(leaf, table))
+        return table != null && !catalog.isClosed(table) && early.accepts(table) && add(new Assumed(leaf, table))
                 ? table
                 : null;
     }

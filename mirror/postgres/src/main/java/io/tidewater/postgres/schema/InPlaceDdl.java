@@ -163,56 +163,59 @@ public final class InPlaceDdl {
     }
 
     private void apply(Notice.Described notice) {
-        Optional<SourceTable> now = notice.table();
-        if (now.isPresent()
-                && !known(notice)
-                        .map(table -> takeDetached(table, now.get(), notice))
-                        .orElse(true)) {
-            // Not even its word that the rest is empty says anything of the table. The copy asks for a fresh one.
-            catalog.describe(notice);
-            catalog.noteFiles(notice.files());
-            catalog.rowsChanged(notice.oid(), "a description lacks a partition");
+        SourceTable now = notice.table().orElse(null);
+        MirroredTable found = known(notice).orElse(null);
+        if (now != null && found != null && takeDetached(found, now, notice)) {
+            checkLengths(known(notice).orElseThrow(), now);
+            alter(known(notice).orElseThrow(), now, notice);
             return;
         }
-        now.ifPresent(source -> known(notice).ifPresent(table -> checkLengths(table, source)));
-        List<MirroredTable> attached = attached(notice).stream()
-                .filter(from -> known(notice)
-                        // A copy under way reads only the leaves that it began with.
-                        .filter(into -> !catalog.isPending(into) && stored.isWorthMoving(from, into))
-                        .filter(into -> StoredGenerations.vouchesFor(from, into))
-                        .isPresent())
-                .toList();
-        Set<Long> filled = new HashSet<>();
-        attached.forEach(table -> filled.addAll(table.source().leaves()));
-        Optional<MirroredTable> before = known(notice);
-        Optional<MirroredTable> usurper =
-                before.filter(old -> now.filter(source -> !source.hasNameOf(old.source()) && catalog.isUsedName(source))
-                        .isPresent());
-        catalog.describe(new Notice.Described(
-                notice.oid(),
-                notice.table(),
-                notice.defaults(),
-                Sets.union(notice.emptyLeaves(), filled),
-                notice.locked(),
-                notice.files(),
-                Set.of(),
-                Optional.empty(),
-                notice.zones()));
-        writtenLeaves.addAll(filled);
-        before.ifPresent(old -> followValues(old, notice));
+        catalog.describe(notice, Set.of(), Set.of(), Set.of());
         catalog.noteFiles(notice.files());
+        if (found != null && now == null) {
+            recomputed.remove(notice.oid());
+        } else if (found != null) {
+            // Not even its word that the rest is empty says anything of the table. The copy asks for a fresh one.
+            catalog.rowsChanged(notice.oid(), "a description lacks a partition");
+        }
+    }
+
+    private void alter(MirroredTable before, SourceTable now, Notice.Described notice) {
+        List<MirroredTable> attached = attached(notice).stream()
+                // A copy under way reads only the leaves that it began with.
+                .filter(from -> !catalog.isClosed(before) && stored.isWorthMoving(from, before))
+                .filter(from -> StoredGenerations.vouchesFor(from, before))
+                .toList();
+        Set<Long> moved = new HashSet<>();
+        attached.forEach(table -> moved.addAll(table.source().leaves()));
+        boolean usurps = !now.hasNameOf(before.source()) && catalog.isUsedName(now);
+        Set<Long> explained = Sets.difference(truncatedLeaves, notice.rebuilt());
+        boolean rewrittenUnseen = catalog.files()
+                .wereReplaced(Sets.difference(Set.copyOf(before.source().leaves()), explained), notice.files());
+        Set<Integer> suspect = now.columns().stream()
+                .filter(column -> rewrittenUnseen && mayBeRedefined(column, before, notice))
+                .map(SourceColumn::number)
+                .collect(Collectors.toSet());
+        Optional<SchemaPlan.Keep> kept = catalog.describe(
+                notice, moved, Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of()), suspect);
+        writtenLeaves.addAll(moved);
+        kept.filter(_ -> rewrittenUnseen).ifPresent(plan -> catalog.doubtPartitions(plan.table()));
+        kept.ifPresent(plan -> mendValues(before, plan, notice));
+        catalog.noteFiles(notice.files());
+        for (MirroredTable from : attached) {
+            known(notice)
+                    .filter(table -> !catalog.isCopying(table) && !stored.insert(from, table))
+                    .ifPresent(table -> catalog.copyAgain(table, "a partition with rows was attached"));
+        }
         known(notice)
-                .filter(table -> !catalog.isPending(table))
-                .filter(table -> !attached.stream().allMatch(from -> stored.insert(from, table)))
-                .ifPresent(table -> catalog.copyAgain(table, "a partition with rows was attached"));
-        usurper.flatMap(old -> known(notice).filter(table -> table.id() == old.id()))
+                .filter(table -> usurps && table.id() == before.id())
                 .ifPresent(table -> restartFeed(table, notice));
     }
 
     /** Whoever reads the feed by the table's new name holds the rows of the table that had it before. */
     private void restartFeed(MirroredTable table, Notice.Described notice) {
         List<Long> leaves = table.source().leaves();
-        if (!catalog.isPending(table)
+        if (!catalog.isClosed(table)
                 && !table.isPartial()
                 && notice.emptyLeaves().containsAll(leaves)) {
             stored.truncate(table);
@@ -222,40 +225,19 @@ public final class InPlaceDdl {
         writtenLeaves.addAll(leaves);
     }
 
-    /** Mends the values that DDL has changed in a table that is otherwise kept. */
-    private void followValues(MirroredTable before, Notice.Described notice) {
-        Set<String> rewritten = Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of());
-        MirroredTable table = known(notice).filter(it -> it.id() == before.id()).orElse(null);
-        if (table == null) {
-            return;
-        }
-        boolean isEmpty = !catalog.isPending(table)
-                && notice.emptyLeaves().containsAll(table.source().leaves());
-        Set<Long> explained = Sets.difference(truncatedLeaves, notice.rebuilt());
-        boolean rewrittenUnseen = catalog.files()
-                .wereReplaced(Sets.difference(Set.copyOf(before.source().leaves()), explained), notice.files());
-        if (rewrittenUnseen) {
-            catalog.doubtPartitions(table);
-        }
-        Set<SourceColumn> wrong = table.source().columns().stream()
-                .filter(column -> rewritten.contains(column.name())
-                        || (rewrittenUnseen && mayBeRedefined(column, before, notice)))
-                .filter(_ -> !isEmpty)
-                .collect(Collectors.toCollection(HashSet::new));
-        Set<SourceColumn> respelled = before.labels().affected(before.source(), table.source());
-        if (!respelled.isEmpty() && !(wrong.isEmpty() && relabel(before, table, respelled))) {
-            wrong.addAll(respelled);
-        }
+    private void mendValues(MirroredTable before, SchemaPlan.Keep plan, Notice.Described notice) {
+        boolean relabelled = plan.respelled().isEmpty()
+                || (plan.rewritten().isEmpty() && relabel(before, plan.table(), plan.respelled()));
+        Set<SourceColumn> wrong = relabelled ? plan.rewritten() : Sets.union(plan.rewritten(), plan.respelled());
         if (!wrong.isEmpty()) {
             catalog.refill(
-                    table,
+                    plan.table(),
                     wrong.stream().map(SourceColumn::number).collect(Collectors.toSet()),
                     "DDL changed its values");
         }
-        Set<Integer> doubted = StoredGenerations.doubtedAfter(before.source(), table.source(), rewritten);
-        if (!doubted.isEmpty() && !isEmpty) {
-            known(notice).filter(it -> it.id() == before.id()).ifPresent(it -> catalog.check(it, doubted));
-        }
+        known(notice)
+                .filter(table -> table.id() == before.id() && !plan.unchecked().isEmpty())
+                .ifPresent(table -> catalog.check(table, plan.unchecked()));
     }
 
     /** A transaction that writes a column's definition twice gives it one stamp, which is the low half of its id. */
@@ -269,7 +251,7 @@ public final class InPlaceDdl {
     private boolean relabel(MirroredTable before, MirroredTable table, Set<SourceColumn> columns) {
         List<Long> leaves = table.source().leaves();
         MirroredTable found = asFound.getOrDefault(table.id(), before);
-        if (catalog.isPending(table)
+        if (catalog.isClosed(table)
                 || table.isPartial()
                 || !found.source().leaves().equals(leaves)
                 || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || emptiedLeaves.contains(leaf))
@@ -317,7 +299,7 @@ public final class InPlaceDdl {
     /** Whether the mirror had all its rows before this transaction, which has left them alone. */
     private boolean isAsFound(MirroredTable table) {
         SourceTable found = asFound.getOrDefault(table.id(), table).source();
-        return !catalog.isPending(table)
+        return !catalog.isClosed(table)
                 && !table.isPartial()
                 && found.leaves().equals(table.source().leaves())
                 && found.spellings().equals(table.source().spellings())
@@ -342,9 +324,9 @@ public final class InPlaceDdl {
 
     /** Casting text to a shorter varchar cuts off spaces. An explicit cast cuts off anything. */
     private void checkLengths(MirroredTable table, SourceTable now) {
-        Map<Integer, Integer> limits = table.newLengthLimits(now);
+        Map<Integer, Integer> limits = SchemaPlanner.newLengthLimits(table, now);
         if (!limits.isEmpty()
-                && (catalog.isPending(table)
+                && (catalog.isClosed(table)
                         || table.source().leaves().stream().anyMatch(writtenLeaves::contains)
                         || !stored.fitWithin(table, limits))) {
             catalog.refill(
@@ -386,7 +368,7 @@ public final class InPlaceDdl {
         if (leaves.isEmpty()) {
             return true;
         }
-        if (catalog.isPending(table)
+        if (catalog.isClosed(table)
                 || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || table.lacks(leaf))) {
             return false;
         }

@@ -1,8 +1,14 @@
 package io.tidewater.postgres.schema;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.capture.table.Phase;
+import io.tidewater.capture.table.TableStates;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.UnfitValueException;
 import io.tidewater.table.access.Grants;
@@ -23,7 +29,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,8 +39,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The mirrored tables at the current place in the log. It turns notices into changes of the mirror's schema.
  *
- * <p>A table that does not start empty is pending until it has been copied. Whatever
- * makes the stored rows wrong replaces the table with a pending one, unless it can be mended by a {@link Refill}.
+ * <p>It alone moves tables between {@linkplain Phase phases}. Others tell it what has become of a table's rows, and it
+ * picks the remedy: a {@link Refill} where that will do, or else a new copy.
  */
 public final class MirrorCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(MirrorCatalog.class);
@@ -106,6 +111,7 @@ public final class MirrorCatalog {
     private final MirrorWriter mirrorWriter;
     private final Absentees absentees;
     private final Map<Long, MirroredTable> byOid = new HashMap<>();
+    private final Map<Integer, MirroredTable> byId = new HashMap<>();
 
     /** By leaf, the oids of the tables that list it. While a partition moves, its old and its new table both do. */
     private final Multimap<Long, Long> byLeaf = LinkedHashMultimap.create();
@@ -113,9 +119,8 @@ public final class MirrorCatalog {
     private final FormerNames formerNames;
     private final LeafFiles files;
     private final Authorship authorship;
-    private final Set<Integer> pending = new HashSet<>();
+    private final TableStates states;
     private final Set<Integer> unproven = new HashSet<>();
-    private final NavigableMap<Integer, MirroredTable> unfinished = new TreeMap<>();
 
     /** The ids under which open transactions have passed on rows of the tables that they create. */
     private final Map<SourceTable, Integer> reservedIds = new HashMap<>();
@@ -132,7 +137,8 @@ public final class MirrorCatalog {
     private long revision;
     private long doubts;
 
-    public MirrorCatalog(Stored stored, MirrorWriter mirrorWriter) {
+    public MirrorCatalog(Environment environment, Stored stored, MirrorWriter mirrorWriter) {
+        this.states = new TableStates(environment);
         this.mirrorWriter = mirrorWriter;
         this.absentees = new Absentees(stored.absentees());
         this.database = stored.database();
@@ -142,7 +148,10 @@ public final class MirrorCatalog {
         this.formerNames = new FormerNames(stored.formerNames());
         this.files = new LeafFiles(stored.files());
         this.authorship = new Authorship(stored.authorship(), () -> revision++);
-        stored.tables().forEach(table -> put(table, stored.isPending(table)));
+        for (MirroredTable table : stored.tables()) {
+            put(table);
+            states.add(table.id(), stored.isPending(table) ? Phase.COPYING : openPhase(table));
+        }
         stored.unproven()
                 .ifPresentOrElse(unproven::addAll, () -> stored.tables().forEach(table -> unproven.add(table.id())));
     }
@@ -152,7 +161,8 @@ public final class MirrorCatalog {
                 nextId,
                 List.copyOf(byOid.values()),
                 database,
-                Optional.of(Set.copyOf(pending)),
+                Optional.of(
+                        states.unfinished().stream().filter(states::isClosed).collect(Collectors.toSet())),
                 absentees.stored(),
                 formerNames.stored(),
                 Optional.of(Set.copyOf(unproven)),
@@ -241,8 +251,12 @@ public final class MirrorCatalog {
                             || !known.labels().affected(known.source(), now).isEmpty())) {
                 return Optional.empty();
             }
-            Optional<MirroredTable> altered =
-                    Optional.ofNullable(known).flatMap(it -> it.altered(now, notice, SourceZones.of(database)));
+            Optional<MirroredTable> altered = known != null
+                            && SchemaPlanner.plan(
+                                            known, notice, SchemaPlanner.Circumstances.PLAIN, SourceZones.of(database))
+                                    instanceof SchemaPlan.Keep keep
+                    ? Optional.of(keep.table())
+                    : Optional.empty();
             if (altered.isPresent() || !notice.emptyLeaves().containsAll(now.leaves())) {
                 return altered;
             }
@@ -269,13 +283,24 @@ public final class MirrorCatalog {
         reservedIds.clear();
     }
 
-    /** The tables that await their copy, that of a partition or a refill, by id. */
+    /** A view of the tables that are not live, by id. */
     public NavigableMap<Integer, MirroredTable> unfinished() {
-        return Collections.unmodifiableNavigableMap(unfinished);
+        return Maps.asMap(states.unfinished(), id -> Objects.requireNonNull(byId.get(id)));
     }
 
-    public boolean isPending(MirroredTable table) {
-        return pending.contains(table.id());
+    /** For causes, rests and refusals. Phases change only here. */
+    public TableStates states() {
+        return states;
+    }
+
+    /** See {@link Phase#isClosed}. */
+    public boolean isClosed(MirroredTable table) {
+        return states.isClosed(table.id());
+    }
+
+    /** Whether all its rows have yet to come from the source, so that no doubt about the stored ones matters. */
+    public boolean isCopying(MirroredTable table) {
+        return states.is(table.id(), Phase.COPYING);
     }
 
     /** The tables that may have lost changes, as under an earlier version, and have not been compared with the source since. */
@@ -289,7 +314,7 @@ public final class MirrorCatalog {
 
     /** A leaf has a new file for no known reason. If it is a partition, it may have been unlogged for a while. */
     public void doubtPartitions(MirroredTable table) {
-        if (!table.source().partitions().isEmpty() && !isPending(table)) {
+        if (!table.source().partitions().isEmpty() && !isCopying(table)) {
             unproven.add(table.id());
             doubts++;
             revision++;
@@ -307,9 +332,8 @@ public final class MirrorCatalog {
     }
 
     public void markCopied(MirroredTable table) {
-        if (isPending(table)) {
-            pending.remove(table.id());
-            unfinished.remove(table.id());
+        if (isClosed(table)) {
+            states.move(table.id(), Phase.LIVE);
             revision++;
             mirrorWriter.setCopying(table, false);
         } else {
@@ -320,11 +344,12 @@ public final class MirrorCatalog {
 
     /** The values of these columns changed without row events. */
     public void refill(MirroredTable table, Set<Integer> columnNumbers, String reason) {
-        if (isPending(table) || !table.canRefill(columnNumbers)) {
+        if (isClosed(table) || !table.canRefill(columnNumbers)) {
             copyAgain(table, reason);
         } else {
             LOG.info("Reading {} again for its columns {}: {}", table.source(), columnNumbers, reason);
             redefine(table, table.awaitingRefill(columnNumbers));
+            states.explain(table.id(), reason);
         }
     }
 
@@ -343,7 +368,7 @@ public final class MirrorCatalog {
 
     /** These generated columns cannot be used until the source's values have been compared with their expressions. */
     public void check(MirroredTable table, Set<Integer> columnNumbers) {
-        if (isPending(table) || !table.lacking().isEmpty()) {
+        if (isClosed(table) || !table.lacking().isEmpty()) {
             copyAgain(table, "the values of a generated column must be checked");
         } else {
             LOG.info("Checking the generated columns {} of {}", columnNumbers, table.source());
@@ -356,7 +381,7 @@ public final class MirrorCatalog {
 
     /** A row of an unfinished table has another value than the column's expression gives. */
     public void differs(int tableId, GeneratedColumn column) {
-        MirroredTable table = unfinished.get(tableId);
+        MirroredTable table = unfinished().get(tableId);
         if (table == null || table.doubts().differing().contains(column.id())) {
             return;
         }
@@ -371,7 +396,13 @@ public final class MirrorCatalog {
         }
     }
 
-    public void describe(Notice.Described notice) {
+    /**
+     * Gives the table its new definition. If it has kept its rows, the plan comes back, and mending their values is the
+     * caller's concern. The sets are those of {@link SchemaPlanner.Circumstances}.
+     */
+    @CanIgnoreReturnValue
+    Optional<SchemaPlan.Keep> describe(
+            Notice.Described notice, Set<Long> moved, Set<String> recomputed, Set<Integer> suspect) {
         MirroredTable known = byOid.get(notice.oid());
         SourceTable now = notice.table().orElse(null);
         if (now == null) {
@@ -379,31 +410,35 @@ public final class MirrorCatalog {
                 absentees.add(known, false);
                 drop(known);
             }
-        } else if (known == null) {
-            create(now, notice.emptyLeaves().containsAll(now.leaves()), Set.of(), null);
-        } else if (!now.equals(known.source())) {
-            alter(known, now, notice);
+            return Optional.empty();
         }
-    }
-
-    private void alter(MirroredTable known, SourceTable now, Notice.Described notice) {
-        // Rows that are being copied, or are indexed by their content, depend on the columns staying as they are.
-        boolean rigid = isPending(known) || mirrorWriter.indexesRows(known);
-        Optional<MirroredTable> altered = known.altered(now, notice, SourceZones.of(database))
-                .filter(it -> !rigid || (it.hasShapeOf(known) && !it.isPartial()));
-        if (altered.isEmpty()) {
-            LOG.info("Copying {} again: DDL changed its rows", now);
-            drop(known);
-            create(now, notice.emptyLeaves().containsAll(now.leaves()), known.textColumnsIn(now), known);
-            return;
+        boolean empty = Sets.union(notice.emptyLeaves(), moved).containsAll(now.leaves());
+        if (known == null) {
+            create(now, empty, Set.of(), null);
+            return Optional.empty();
         }
-        redefine(known, altered.get());
+        var circumstances = new SchemaPlanner.Circumstances(
+                isClosed(known), mirrorWriter.indexesRows(known), moved, recomputed, suspect);
+        switch (SchemaPlanner.plan(known, notice, circumstances, SourceZones.of(database))) {
+            case SchemaPlan.Replace(String cause) -> {
+                replace(known, now, empty, SchemaPlanner.textColumns(known, now), cause);
+                return Optional.empty();
+            }
+            case SchemaPlan.Keep plan -> {
+                if (!now.equals(known.source())) {
+                    redefine(known, plan.table());
+                }
+                return Optional.of(plan);
+            }
+        }
     }
 
     private void redefine(MirroredTable known, MirroredTable now) {
-        boolean wasPending = isPending(known);
         remove(known);
-        put(now, wasPending);
+        put(now);
+        if (!isClosed(now)) {
+            states.move(now.id(), openPhase(now));
+        }
         if (!now.source().hasNameOf(known.source())) {
             formerNames.add(known.source());
         }
@@ -499,13 +534,13 @@ public final class MirrorCatalog {
     }
 
     public void copyAgain(MirroredTable table, String reason) {
-        replace(table, reason, table.textColumns());
+        replace(table, table.source(), false, table.textColumns(), reason);
     }
 
     public void holdAsText(MirroredTable table, UnfitValueException unfit) {
         Set<Integer> textColumns = new TreeSet<>(table.textColumns());
         textColumns.add(unfit.columnNumber());
-        replace(table, String.valueOf(unfit.getMessage()), textColumns);
+        replace(table, table.source(), false, textColumns, String.valueOf(unfit.getMessage()));
     }
 
     /**
@@ -527,19 +562,25 @@ public final class MirrorCatalog {
         copiesAll = false;
     }
 
-    private void replace(MirroredTable table, String reason, Set<Integer> textColumns) {
-        LOG.info("Copying {} again: {}", table.source(), reason);
-        drop(table);
-        create(table.source(), false, textColumns, table);
+    /** Every new copy of a single table begins here. */
+    private void replace(MirroredTable table, SourceTable now, boolean empty, Set<Integer> textColumns, String cause) {
+        LOG.info("Copying {} again: {}", now, cause);
+        retire(table);
+        int successor = create(now, empty, textColumns, table).id();
+        states.passOn(table.id(), successor);
+        states.explain(successor, cause);
     }
 
-    private void create(SourceTable source, boolean empty, Set<Integer> textColumns, @Nullable MirroredTable earlier) {
+    @CanIgnoreReturnValue
+    private MirroredTable create(
+            SourceTable source, boolean empty, Set<Integer> textColumns, @Nullable MirroredTable earlier) {
         boolean hadFeed = earlier != null || copiesAll || formerNames.mayInclude(source);
         Integer reserved = empty && !hadFeed ? reservedIds.remove(source) : null;
         MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
                 .succeeding(firstIdOf(source, earlier));
         absentees.forget(source.oid());
-        put(table, !empty);
+        put(table);
+        states.add(table.id(), empty ? Phase.LIVE : Phase.COPYING);
         mirrorWriter.define(table);
         if (!empty) {
             mirrorWriter.setCopying(table, true);
@@ -547,6 +588,7 @@ public final class MirrorCatalog {
         if (hadFeed) {
             mirrorWriter.restartFeed(table);
         }
+        return table;
     }
 
     private Optional<Integer> firstIdOf(SourceTable source, @Nullable MirroredTable earlier) {
@@ -556,22 +598,26 @@ public final class MirrorCatalog {
     }
 
     private void drop(MirroredTable table) {
+        retire(table);
+        states.remove(table.id());
+    }
+
+    private void retire(MirroredTable table) {
         remove(table);
         formerNames.add(table.source());
         unproven.remove(table.id());
         mirrorWriter.drop(table);
     }
 
-    private void put(MirroredTable table, boolean awaitsCopy) {
+    private static Phase openPhase(MirroredTable table) {
+        return table.isPartial() ? Phase.MENDING : Phase.LIVE;
+    }
+
+    private void put(MirroredTable table) {
         revision++;
+        byId.put(table.id(), table);
         byOid.put(table.source().oid(), table);
         table.source().leaves().forEach(leaf -> byLeaf.put(leaf, table.source().oid()));
-        if (awaitsCopy) {
-            pending.add(table.id());
-        }
-        if (awaitsCopy || table.isPartial()) {
-            unfinished.put(table.id(), table);
-        }
     }
 
     private void remove(MirroredTable table) {
@@ -580,7 +626,6 @@ public final class MirrorCatalog {
         table.source()
                 .leaves()
                 .forEach(leaf -> byLeaf.remove(leaf, table.source().oid()));
-        pending.remove(table.id());
-        unfinished.remove(table.id());
+        byId.remove(table.id());
     }
 }

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Json;
-import io.tidewater.pgsql.codec.ZoneDatabase;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceZones;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -35,15 +36,16 @@ class ReleasedDescriptionTest {
     void aRenamedLabelTakesANewCopy() {
         MirroredTable table = mirrored(described("a", 1));
 
-        assertThat(alter(table, described("a", 1))).isPresent();
-        assertThat(alter(table, described("b", 1))).isEmpty();
+        assertThat(alter(table, described("a", 1))).isInstanceOf(SchemaPlan.Keep.class);
+        assertThat(alter(table, described("b", 1))).isInstanceOf(SchemaPlan.Replace.class);
     }
 
-    private static Optional<MirroredTable> alter(MirroredTable table, SourceTable now) {
-        return table.altered(
-                now,
+    private static SchemaPlan alter(MirroredTable table, SourceTable now) {
+        return SchemaPlanner.plan(
+                table,
                 new Notice.Described(now.oid(), Optional.of(now), Map.of(), Set.of(), Set.of(), Map.of()),
-                ZoneDatabase.BUILT_IN);
+                SchemaPlanner.Circumstances.PLAIN,
+                SourceZones.of(Attributes.NONE));
     }
 
     private static MirroredTable mirrored(SourceTable source) {
