@@ -7,6 +7,7 @@ import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -82,6 +83,11 @@ final class Batcher implements ChangeSink {
     @Override
     public void dropTable(long transaction, int tableId) {
         changesOf(transaction).changeSchema(at -> new SchemaChange.Drop(at, tableId));
+    }
+
+    @Override
+    public void succeedTable(long transaction, int tableId, int predecessorId, Predecessor predecessor) {
+        changesOf(transaction).changeSchema(at -> new SchemaChange.Succession(at, tableId, predecessorId, predecessor));
     }
 
     @Override

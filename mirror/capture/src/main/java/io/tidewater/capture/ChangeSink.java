@@ -3,6 +3,7 @@ package io.tidewater.capture;
 import io.tidewater.base.Position;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import java.util.function.Supplier;
@@ -24,6 +25,9 @@ public interface ChangeSink {
     void defineTable(long transaction, TableSchema table);
 
     void dropTable(long transaction, int tableId);
+
+    /** A table that this transaction has defined goes on with the feed of one that it dropped before. */
+    void succeedTable(long transaction, int tableId, int predecessorId, Predecessor predecessor);
 
     /** From the commit that sets this to the one that clears it, the table is incomplete and reads of it fail. */
     void setCopying(long transaction, int tableId, boolean copying);

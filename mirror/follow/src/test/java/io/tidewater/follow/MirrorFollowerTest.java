@@ -25,6 +25,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
+import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Column;
@@ -54,6 +55,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -516,6 +518,35 @@ class MirrorFollowerTest {
         assertThat(Scans.rows(snapshot, new ScanRequest(TABLE, true, List.of(AMOUNT), Filter.TRUE, null, List.of())))
                 .containsExactly(List.of(number(20)));
         assertThat(snapshot.summary(TABLE).feedAfter().value()).isEqualTo(written.position() - 1);
+    }
+
+    @Test
+    void aReadOfTheFeedFailsOnlyIfItBeginsBeforeAnExpiredEntry() {
+        long expired = written.position();
+        written.compact();
+        written.apply();
+        written.commit(List.of(new Change.FeedExpired(TABLE, 0)));
+        publish("update", 0, 1, 20);
+        node.step();
+        int position = ChangeColumns.POSITION.id();
+        Function<Filter, List<List<Value>>> read = filter -> Scans.rows(
+                Scans.read(node, Database.LIVE),
+                new ScanRequest(TABLE, true, List.of(AMOUNT), filter, null, List.of()));
+
+        for (Filter late : List.of(
+                Filter.above(position, number(expired - 1), false),
+                Filter.above(position, number(expired), true),
+                Filter.equal(position, number(expired)),
+                Filter.or(Filter.above(position, number(expired), false), Filter.equal(position, number(0))),
+                Filter.above(ChangeColumns.COMMIT_TIME.id(), number(-1), false))) {
+            assertFails(Reason.MISSED, () -> read.apply(late));
+        }
+        for (Filter current : List.of(
+                Filter.above(position, number(expired), false),
+                Filter.below(position, number(Long.MAX_VALUE), false),
+                Filter.TRUE)) {
+            assertThat(read.apply(current)).containsExactly(List.of(number(20)));
+        }
     }
 
     @Test

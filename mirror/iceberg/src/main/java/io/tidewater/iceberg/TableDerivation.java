@@ -11,14 +11,19 @@ import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.SkippedPositions;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.Descent;
+import io.tidewater.table.state.Exactness;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -28,12 +33,14 @@ import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -113,7 +120,10 @@ final class TableDerivation {
         if (feed) {
             snapshot.set(
                     "tidewater.oldest_position",
-                    Long.toString(table.feed().oldestPosition().value()));
+                    Long.toString(table.feed().completeFrom().value()));
+            snapshot.set(
+                    "tidewater.skipped_positions",
+                    SkippedPositions.of(state.database()).listed());
         }
         Map<String, Content> files = new HashMap<>();
         var deletes = new BaseDVFileWriter(
@@ -164,11 +174,12 @@ final class TableDerivation {
         String origin = file.object() + "@" + file.offset();
         boolean complete = IntStream.range(0, columns.size())
                 .allMatch(i -> file.has(columns.get(i))
-                        || (isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault())
+                        ? resolved.get(i).id() == columns.get(i).id()
+                        : isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault())
                                 // A refill has hidden all rows of a table's file with a former column.
-                                && !(feed && file.former(columns.get(i)).isPresent())));
+                                && !(feed && file.has(file.asStored(resolved.get(i)))));
         boolean deletesLackDefaults =
-                feed && mayHoldDeletes(file) && columns.stream().anyMatch(column -> showsDefault(file, column));
+                feed && mayHoldDeletes(file) && resolved.stream().anyMatch(column -> showsDefault(file, column));
         if (complete && !deletesLackDefaults) {
             boolean holdsDropped =
                     file.columns().stream().anyMatch(stats -> !presentColumnIds.contains(stats.columnId()));
@@ -184,11 +195,13 @@ final class TableDerivation {
                     hidden);
         }
         Supplier<EncodedFile> rewrite = () -> rewrites.run(file, columns, () -> {
-            var writer = new ParquetWriter(columns, table.schema().keyColumnIds());
+            // An earlier copy of the table may have had another key.
+            var writer =
+                    new ParquetWriter(columns, feed ? List.of() : table.schema().keyColumnIds());
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)
-                    .forEachRemaining(
-                            block -> writer.append(deletesLackDefaults ? withBareDeletes(file, block) : block));
+                    .forEachRemaining(block ->
+                            writer.append(deletesLackDefaults ? withBareDeletes(file, resolved, block) : block));
             return writer.finish();
         });
         DataFile rewritten = rewrite.get().unplaced();
@@ -209,13 +222,13 @@ final class TableDerivation {
     }
 
     private static boolean showsDefault(DataFile file, Column column) {
-        return !file.has(column) && column.initialDefault().isPresent();
+        return !file.has(column) && column.initialDefault().isPresent() && column.id() <= TableSchema.ROW_ID.id();
     }
 
-    private RowBlock withBareDeletes(DataFile segment, RowBlock block) {
+    private RowBlock withBareDeletes(DataFile segment, List<Column> resolved, RowBlock block) {
         var operations = (BytesVector) block.column(columns.indexOf(ChangeColumns.OPERATION));
         return new RowBlock(IntStream.range(0, columns.size())
-                .mapToObj(i -> showsDefault(segment, columns.get(i))
+                .mapToObj(i -> showsDefault(segment, resolved.get(i))
                         ? ChangeColumns.nullWhereNoRow(block.column(i), operations)
                         : block.column(i))
                 .toList());
@@ -244,14 +257,50 @@ final class TableDerivation {
     }
 
     private List<Part> feedParts() {
-        return table.feed()
-                .steps(page -> page.read(environment, store))
-                .filter(step -> step.lastPosition().isAtOrAfter(table.feed().oldestPosition()))
-                .map(step -> switch (step) {
-                    case Segment segment -> part(segment.file(), segment.resolve(columns), expiredRows(segment));
+        LongFunction<Descent> descents = table.feed().past().descents();
+        return Streams.mapWithIndex(table.feed().steps(page -> page.read(environment, store)), Map::entry)
+                .filter(step ->
+                        step.getKey().lastPosition().isAtOrAfter(table.feed().oldestPosition()))
+                .map(step -> switch (step.getKey()) {
+                    case Segment segment -> feedPart(segment, descents.apply(step.getValue()));
                     case Truncation truncation -> truncationRow(truncation);
                 })
                 .toList();
+    }
+
+    /** A file with an entry that cannot be shown fails when it is read, so a reader who skips it by position goes on. */
+    private Part feedPart(Segment segment, Descent descent) {
+        Mask expired = expiredRows(segment);
+        Part part = part(
+                segment.file(),
+                segment.resolve(columns.stream().map(descent::resolve).toList()),
+                expired);
+        return new Exactness(table.schema(), descent, segment.file())
+                .firstFlaw(ByteSource.of(environment, store, segment.file()), expired)
+                .map(reason -> refused(
+                        part,
+                        "An entry up to position %s of this feed %s. Read the feed from after that position, or with SQL."
+                                .formatted(segment.lastPosition(), reason)))
+                .orElse(part);
+    }
+
+    /** Only the change columns keep their bounds, since a filter on another must not pass over the file. */
+    private static Part refused(Part part, String message) {
+        DataFile file = part.file();
+        List<ColumnStats> unbounded = file.columns().stream()
+                .map(stats -> stats.columnId() > TableSchema.ROW_ID.id()
+                        ? stats
+                        : new ColumnStats(
+                                stats.columnId(), Math.min(stats.nullCount(), file.rows() - 1), 0, null, null))
+                .toList();
+        return new Part(
+                file.with(unbounded),
+                part.origin(),
+                part.source(),
+                new Content.Rewritten(file.length(), () -> {
+                    throw new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, "InexactEntry", message);
+                }),
+                part.hidden());
     }
 
     private Mask expiredRows(Segment segment) {

@@ -193,7 +193,7 @@ class ConnectionTest implements Connection.History {
         for (int id : changed) {
             var column = new Column(1, "id", ColumnType.of(ColumnType.Kind.BIGINT), false);
             var schema = new TableSchema(id, 1, "public", Integer.toString(id), List.of(column), List.of(1));
-            var feed = new Feed(Position.ZERO, List.of(), TreePMap.empty());
+            var feed = Feed.startingAt(Position.ZERO);
             tables = tables.plus(
                     id,
                     new TableState(schema, false, TreePMap.empty(), next, feed, TreePMap.empty(), TreePMap.empty()));
@@ -209,6 +209,7 @@ class ConnectionTest implements Connection.History {
                 last.nextFileId(),
                 last.database(),
                 tables,
+                last.vacated(),
                 last.pending(),
                 last.condemned(),
                 last.uses()));

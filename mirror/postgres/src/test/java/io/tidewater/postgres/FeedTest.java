@@ -19,31 +19,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the change feed holds, and claims to hold. */
 class FeedTest extends OnEachVersion {
     @Test
-    void theFeedOfANewCopyClaimsNothingBeforeIt() {
+    void aNewCopyKeepsTheEntriesBeforeIt() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)");
         rig.start();
         rig.sql("DELETE FROM t WHERE id = 1");
-        long deleted = rig.settled().position().value();
         rig.sql("ALTER TABLE t ALTER id TYPE bigint USING id + 1");
 
         Snapshot mirror = rig.assertMirrored();
-        assertThat(mirror.summary(MirrorRig.table(mirror, "t").id()).feedAfter().value())
-                .isBetween(deleted, mirror.position().value());
+        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), 0))
+                .containsExactly("insert", "insert", "delete", "truncate", "insert");
+        FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "t"));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"id int", "id int PRIMARY KEY"})
-    void norDoesThatOfAnEmptyTableWhoseRowsAreToldApartByARetypedColumn(String column) {
+    void soDoesThatOfAnEmptyTableWhoseRowsAreToldApartByARetypedColumn(String column) {
         rig.sql("CREATE TABLE t (%s); INSERT INTO t VALUES (1)".formatted(column));
         rig.start();
         rig.settled();
         rig.sql("DELETE FROM t");
-        long deleted = rig.settled().position().value();
-
         assertRestarts(1, "ALTER TABLE t ALTER id TYPE text; INSERT INTO t VALUES ('a')");
         Snapshot mirror = rig.settled();
-        assertThat(mirror.summary(MirrorRig.table(mirror, "t").id()).feedAfter().value())
-                .isBetween(deleted, mirror.position().value());
+        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), 0))
+                .containsExactly("insert", "delete", "truncate", "insert");
     }
 
     @Test
@@ -54,7 +52,8 @@ class FeedTest extends OnEachVersion {
         assertThat(FeedReplay.operationsAfter(first, MirrorRig.table(first, "t"), 0))
                 .containsExactly("insert", "insert");
 
-        assertRestarts(1, "DELETE FROM t WHERE id = 1; ALTER TABLE t ALTER id TYPE int USING id + 1");
+        rig.sql("DELETE FROM t WHERE id = 1");
+        assertRestarts(1, "ALTER TABLE t ALTER id TYPE int USING id + 1");
         assertRestarts(0, "ALTER TABLE t SET UNLOGGED", "TRUNCATE t", "ALTER TABLE t SET LOGGED");
         // Large enough to be read while it is open.
         assertRestarts(
@@ -143,7 +142,11 @@ class FeedTest extends OnEachVersion {
         // Large enough to be read while it is open.
         assertTakesOver("large", 5001, "INSERT INTO t SELECT generate_series(1, 5000)");
         assertTakesOver("empty", 0, "");
-        assertRestarts(2, "INSERT INTO busy VALUES (6), (7); DROP TABLE t; ALTER TABLE busy RENAME TO t");
+        long before = rig.settled().position().value();
+        rig.sql("INSERT INTO busy VALUES (6), (7); DROP TABLE t; ALTER TABLE busy RENAME TO t");
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), before))
+                .containsExactly("insert", "insert", "truncate", "insert", "insert");
     }
 
     private void assertTakesOver(String table, int rows, String afterwards) {

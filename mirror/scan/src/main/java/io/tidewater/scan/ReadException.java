@@ -20,6 +20,10 @@ public final class ReadException extends RuntimeException {
         EXPIRED("72000"),
         /** The node had missed that files were replaced, so a read can lose them before its time is up. */
         OVERTAKEN("57P03"),
+        /** The feed lacks entries from after the place at which the read begins. */
+        MISSED("72000"),
+        /** An entry of the feed cannot be shown in the table's present columns. */
+        INEXACT("22000"),
         /** A stored file fails its checksum, or the store has lost it. */
         DAMAGED("XX001");
 

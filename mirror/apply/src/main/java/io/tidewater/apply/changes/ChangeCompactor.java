@@ -3,14 +3,15 @@ package io.tidewater.apply.changes;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.log.Chain;
-import io.tidewater.log.LogSlot;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.parquet.MissingFileException;
@@ -19,9 +20,11 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -41,12 +44,14 @@ public final class ChangeCompactor {
     private static final int PASSES_IN_RETRY = 6;
     private static final long SMALLEST_SPAN_ROWS = 1000;
 
-    /** What a round merges. Its weight is the heap that this may take. */
-    private record Work(List<Backlog.Batch> batches, Schemas schemas, long weight) {
-        List<Span> spans() {
-            return Lists.transform(batches, Backlog.Batch::span);
-        }
-    }
+    /**
+     * What a round merges.
+     *
+     * @param lostTables have lost some of these changes, so no new copy goes on with their feeds
+     * @param weight the heap that it may take
+     */
+    private record Work(
+            List<Backlog.Batch> batches, Set<Integer> lostTables, List<Span> spans, Schemas schemas, long weight) {}
 
     /** A round that has started and is not published. */
     private record Round(Work work, int failures, Staging staging, CompletableFuture<Span> merged) {
@@ -124,7 +129,7 @@ public final class ChangeCompactor {
         if (batches.isEmpty()) {
             return false;
         }
-        Work work = work(rounds, batches);
+        Work work = work(rounds, batches, Set.of());
         if (!hasRoomFor(work.weight())) {
             return false;
         }
@@ -133,17 +138,33 @@ public final class ChangeCompactor {
         return true;
     }
 
-    private Work work(List<Round> earlier, List<Backlog.Batch> batches) {
+    private Work work(List<Round> earlier, List<Backlog.Batch> batches, Set<Integer> lostTables) {
         MirrorState state = committer.state();
-        Iterable<Span> spans = Iterables.concat(
-                state.pending().values(),
-                Iterables.concat(Lists.transform(earlier, round -> round.work().spans())),
-                Lists.transform(batches, Backlog.Batch::span));
-        Schemas schemas = Schemas.after(state, spans);
-        long weight = schemas.stretches(Lists.transform(batches, Backlog.Batch::span)).stream()
+        List<Span> spans = batches.stream()
+                .map(batch -> withoutHeirs(batch.span(), lostTables))
+                .toList();
+        Schemas schemas = Schemas.after(
+                state,
+                Iterables.concat(
+                        state.pending().values(),
+                        Iterables.concat(
+                                Lists.transform(earlier, round -> round.work().spans())),
+                        spans));
+        long weight = schemas.stretchesOfFeeds(spans).stream()
                 .mapToLong(SegmentMerger::weightWithOutput)
                 .sum();
-        return new Work(batches, schemas, weight);
+        return new Work(batches, lostTables, spans, schemas, weight);
+    }
+
+    private static Span withoutHeirs(Span span, Set<Integer> tableIds) {
+        return new Span(
+                span.firstBatch(),
+                span.end(),
+                span.schemaChanges().stream()
+                        .filter(change -> !(change instanceof SchemaChange.Succession heir
+                                && tableIds.contains(heir.predecessorId())))
+                        .toList(),
+                span.tables());
     }
 
     private Round launch(Work work, int failures) {
@@ -172,11 +193,11 @@ public final class ChangeCompactor {
                 .filter(round -> round.merged().isCompletedExceptionally())
                 .toList();
         failed.forEach(round -> Throwables.throwIfInstanceOf(round.merged().exceptionNow(), Error.class));
-        Optional<LogSlot> endOfLoss = failed.stream()
+        Optional<LostChanges.End> endOfLoss = failed.stream()
                 .findFirst()
                 .filter(round -> round.equals(rounds.getFirst()) && round.lacksFile())
                 .flatMap(round -> lostChanges.endOfLoss(
-                        round.work().schemas().stretches(round.work().spans())));
+                        round.work().schemas().stretchesOfFeeds(round.work().spans())));
         if (endOfLoss.isPresent()) {
             joinRoundsThrough(endOfLoss.get());
             return;
@@ -189,13 +210,15 @@ public final class ChangeCompactor {
     }
 
     /** Replaces all rounds by one that goes on to this batch at least. */
-    private void joinRoundsThrough(LogSlot last) {
-        List<Backlog.Batch> more = backlog.through(last);
+    private void joinRoundsThrough(LostChanges.End loss) {
+        List<Backlog.Batch> more = backlog.through(loss.batch());
         rounds.forEach(round -> bench.join(round.merged().handle((_, _) -> "")));
         Work work = work(
                 List.of(),
                 Stream.concat(rounds.stream().flatMap(round -> round.work().batches().stream()), more.stream())
-                        .toList());
+                        .toList(),
+                Sets.union(rounds.getFirst().work().lostTables(), loss.tableIds())
+                        .immutableCopy());
         rounds.forEach(round -> round.staging().close());
         rounds.clear();
         schedule.started(more);
@@ -252,17 +275,21 @@ public final class ChangeCompactor {
         });
     }
 
-    /** One span for several that follow one another. The steps of tables that it drops are left out. */
+    /** One span for several that follow one another.  */
     private static Span join(
             List<Span> spans, Schemas schemas, Function<List<SegmentMerger.Stretch>, List<List<Step>>> merge) {
-        List<SegmentMerger.Stretch> stretches = schemas.stretches(spans);
+        List<SegmentMerger.Stretch> stretches = schemas.stretchesOfFeeds(spans);
         Iterator<List<Step>> merged = merge.apply(stretches).iterator();
         return new Span(
                 spans.getFirst().firstBatch(),
                 spans.getLast().end(),
                 spans.stream().flatMap(span -> span.schemaChanges().stream()).toList(),
-                stretches.stream()
-                        .map(stretch -> new TableSteps(stretch.table().id(), merged.next()))
+                Stream.concat(
+                                stretches.stream()
+                                        .map(stretch ->
+                                                new TableSteps(stretch.table().id(), merged.next())),
+                                schemas.endsOfDroppedFeeds(spans))
+                        .sorted(Comparator.comparingInt(TableSteps::tableId))
                         .toList());
     }
 }

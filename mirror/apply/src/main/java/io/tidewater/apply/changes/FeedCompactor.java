@@ -77,8 +77,10 @@ public final class FeedCompactor {
     }
 
     private Stream<Merge> plan(TableState table) {
-        List<Map.Entry<Long, Feed.Item>> newest = Lists.newArrayList(
-                        Iterables.limit(table.feed().items().descendingMap().entrySet(), NEWEST_ITEMS))
+        // Those of earlier copies are sorted by other keys.
+        long own = table.feed().size() - table.feed().past().inheritedSteps();
+        List<Map.Entry<Long, Feed.Item>> newest = Lists.newArrayList(Iterables.limit(
+                        table.feed().items().descendingMap().entrySet(), Math.clamp(own, 0, NEWEST_ITEMS)))
                 .reversed();
         long since = committer.clockMillis() - longestMillis;
         // Rounds and merges leave a pair of segments each, so twice as many make a tier.

@@ -32,6 +32,9 @@ import java.util.stream.Collectors;
 final class LostChanges {
     private static final int ENTRIES_AT_ONCE = 64;
 
+    /** By this batch, all the tables that have lost changes are dropped. */
+    record End(LogSlot batch, Set<Integer> tableIds) {}
+
     private record Use(int tableId, Extent extent) {}
 
     private final Workbench bench;
@@ -55,8 +58,8 @@ final class LostChanges {
         pace = new Pace(bench.environment(), Duration.ofSeconds(5));
     }
 
-    /** For the oldest round, which could not read a file: the batch by which every table that lost one is dropped, if there is one yet. */
-    Optional<LogSlot> endOfLoss(List<SegmentMerger.Stretch> round) {
+    /** For the oldest round, which could not read a file. Empty while a table that lost one has yet to be dropped. */
+    Optional<End> endOfLoss(List<SegmentMerger.Stretch> round) {
         if (!pace.tick()) {
             return Optional.empty();
         }
@@ -74,7 +77,10 @@ final class LostChanges {
             return Optional.empty();
         }
         lost.keySet().forEach(lostTables::remove);
-        return lost.keySet().stream().map(drops::get).max(Comparator.comparingLong(LogSlot::value));
+        return lost.keySet().stream()
+                .map(drops::get)
+                .max(Comparator.comparingLong(LogSlot::value))
+                .map(batch -> new End(batch, Set.copyOf(lost.keySet())));
     }
 
     /** The oldest round has been merged, so whatever it lacked is back or not needed. */

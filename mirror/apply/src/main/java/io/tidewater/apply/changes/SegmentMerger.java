@@ -23,6 +23,7 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
@@ -132,14 +133,46 @@ public final class SegmentMerger {
     private List<Pass> plan(int index, Stretch stretch, boolean all, long budget) {
         Predicate<Step> mergeable = step -> step instanceof Segment segment
                 && (all || segment.file().length() < bench.limits().settledBytes());
-        return Tiers.within(
-                        budget,
-                        stretch.steps(),
-                        step -> mergeable.test(step) ? weight((Segment) step, stretch.table()) : budget + 1)
-                .stream()
-                .map(steps -> new Pass(
-                        index, stretch.table(), steps, mergeable.test(steps.getFirst()) && (all || steps.size() > 2)))
+        return byStoredTypes(stretch).stream()
+                .flatMap(alike -> Tiers.within(
+                                budget,
+                                alike.steps(),
+                                step -> mergeable.test(step) ? weight((Segment) step, alike.table()) : budget + 1)
+                        .stream()
+                        .map(steps -> new Pass(
+                                index,
+                                alike.table(),
+                                steps,
+                                mergeable.test(steps.getFirst()) && (all || steps.size() > 2))))
                 .toList();
+    }
+
+    /** Values stay in the type that they were written in, since a later one may not hold them. */
+    private static List<Stretch> byStoredTypes(Stretch stretch) {
+        TableSchema table = stretch.table();
+        if (table.columns().stream().allMatch(column -> FormerColumn.of(column).isEmpty())) {
+            return List.of(stretch);
+        }
+        List<Stretch> parts = new ArrayList<>();
+        for (Step step : stretch.steps()) {
+            List<Column> columns = step instanceof Segment segment
+                    ? table.columns().stream().map(segment.file()::asStored).toList()
+                    : table.columns();
+            if (parts.isEmpty() || !parts.getLast().table().columns().equals(columns)) {
+                parts.add(new Stretch(
+                        new TableSchema(
+                                table.id(),
+                                table.version(),
+                                table.namespace(),
+                                table.name(),
+                                columns,
+                                table.keyColumnIds(),
+                                table.attributes()),
+                        new ArrayList<>()));
+            }
+            parts.getLast().steps().add(step);
+        }
+        return parts;
     }
 
     private static Stream<DataFile> files(List<Pass> task) {

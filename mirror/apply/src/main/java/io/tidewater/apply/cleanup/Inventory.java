@@ -1,12 +1,16 @@
 package io.tidewater.apply.cleanup;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.Retries;
 import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.state.Change;
+import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -56,6 +60,9 @@ public final class Inventory {
         }
         List.copyOf(losses.values()).forEach(this::lookAgain);
         PREFIXES.forEach(this::lookAtPage);
+        losses.values().stream()
+                .filter(FileUse::feedOnly)
+                .forEach(loss -> committer.commit(now -> expiringInherited(now, loss)));
         losses.values().stream()
                 .filter(loss -> !loss.feedOnly())
                 .forEach(loss -> lostTables.add(loss.tableId(), new LostTables.Loss(loss.object(), loss.leastSize())));
@@ -109,7 +116,7 @@ public final class Inventory {
                     .filter(suspects::contains)
                     .forEach(use -> worst.merge(use.tableId(), use, FileUse::worse));
         }
-        // A copy of the table ends its feed, so a listing alone must not cause one.
+        // A copy of the table is dear, so a listing alone must not cause one.
         List<FileUse> lost = worst.values().stream()
                 .filter(use -> !bench.holds(use.object(), use.leastSize()))
                 .toList();
@@ -127,6 +134,35 @@ public final class Inventory {
             lost.forEach(use -> losses.merge(use.tableId(), use, FileUse::worse));
         }
         walkedThrough.put(prefix, last);
+    }
+
+    /** A new copy mends a table that has lost a file. The feed that it took over then begins after that file. */
+    private static List<Change> expiringInherited(MirrorState state, FileUse loss) {
+        TableState table = state.tables().get(loss.tableId());
+        if (table == null) {
+            return List.of();
+        }
+        List<FeedPage> pages = table.feed().pages();
+        long inherited = table.feed().past().inheritedSteps();
+        List<Change> expiry = List.of();
+        for (int i = 0; i < pages.size() && inherited > 0; i++) {
+            FeedPage page = pages.get(i);
+            inherited -= page.steps();
+            if (page.extent().object().equals(loss.object())
+                    || page.objects().keys().contains(loss.object())) {
+                expiry = List.of(new Change.FeedPagesExpired(table.id(), i + 1));
+            }
+        }
+        for (Map.Entry<Long, Feed.Item> item :
+                Iterables.limit(table.feed().items().entrySet(), Math.clamp(inherited, 0, Integer.MAX_VALUE))) {
+            if (item.getValue().step() instanceof Segment segment
+                    && segment.file().object().equals(loss.object())) {
+                expiry = List.of(
+                        new Change.FeedPagesExpired(table.id(), pages.size()),
+                        new Change.FeedExpired(table.id(), item.getKey()));
+            }
+        }
+        return expiry;
     }
 
     private static Stream<Change> withoutRuns(TableState table, Set<String> absent) {

@@ -5,8 +5,10 @@ import io.tidewater.apply.work.Workbench;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.log.Epoch;
+import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.state.Change;
@@ -16,6 +18,7 @@ import io.tidewater.table.state.Control;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
+import io.tidewater.table.state.VacatedNames;
 import io.tidewater.table.state.VersionEntry;
 import io.tidewater.table.state.VersionReader;
 import java.util.List;
@@ -82,6 +85,7 @@ public final class Refounder {
                 head.slot().value() * FILE_IDS_PER_VERSION,
                 Attributes.NONE,
                 TreePMap.empty(),
+                lostFeeds(span),
                 TreePMap.empty(),
                 TreePMap.empty(),
                 HashTreePMap.empty());
@@ -103,5 +107,16 @@ public final class Refounder {
             LOG.warn("Beginning the tables again at batch {}, as capture has done with the metalog", foundation.slot());
         }
         return founded;
+    }
+
+    /** Whoever followed a feed under one of these names has to start anew. */
+    private static VacatedNames lostFeeds(Span foundation) {
+        VacatedNames names = VacatedNames.NONE;
+        for (SchemaChange change : foundation.schemaChanges()) {
+            if (change instanceof SchemaChange.Define define) {
+                names = names.plus(define.table(), new VacatedNames.Vacancy(0, Commit.NONE));
+            }
+        }
+        return names;
     }
 }

@@ -7,6 +7,7 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
@@ -209,6 +210,10 @@ public final class MirrorWriter {
 
     public void define(MirroredTable table) {
         sink.defineTable(TRANSACTION, table.schema());
+    }
+
+    public void succeed(MirroredTable table, MirroredTable earlier, Predecessor reading) {
+        sink.succeedTable(TRANSACTION, table.id(), earlier.id(), reading);
     }
 
     public void describeDatabase(AttributeChange change) {

@@ -117,6 +117,7 @@ public final class MirrorCatalog {
     private final Multimap<Long, Long> byLeaf = LinkedHashMultimap.create();
 
     private final FormerNames formerNames;
+    private final Successions successions = new Successions();
     private final LeafFiles files;
     private final Authorship authorship;
     private final TableStates states;
@@ -421,7 +422,9 @@ public final class MirrorCatalog {
                 isClosed(known), mirrorWriter.indexesRows(known), moved, recomputed, suspect);
         switch (SchemaPlanner.plan(known, notice, circumstances, SourceZones.of(database))) {
             case SchemaPlan.Replace(String cause) -> {
-                replace(known, now, empty, SchemaPlanner.textColumns(known, now), cause);
+                var earlier = new Successions.Earlier(
+                        known, true, name -> Optional.ofNullable(notice.zoneOf(name, SourceZones.of(database))));
+                replace(earlier, now, empty, SchemaPlanner.textColumns(known, now), cause);
                 return Optional.empty();
             }
             case SchemaPlan.Keep plan -> {
@@ -534,13 +537,18 @@ public final class MirrorCatalog {
     }
 
     public void copyAgain(MirroredTable table, String reason) {
-        replace(table, table.source(), false, table.textColumns(), reason);
+        replace(new Successions.Earlier(table, true), table.source(), false, table.textColumns(), reason);
     }
 
     public void holdAsText(MirroredTable table, UnfitValueException unfit) {
         Set<Integer> textColumns = new TreeSet<>(table.textColumns());
         textColumns.add(unfit.columnNumber());
-        replace(table, table.source(), false, textColumns, String.valueOf(unfit.getMessage()));
+        replace(
+                new Successions.Earlier(table, true),
+                table.source(),
+                false,
+                textColumns,
+                String.valueOf(unfit.getMessage()));
     }
 
     /**
@@ -551,6 +559,7 @@ public final class MirrorCatalog {
     public void dropAll(boolean sameHistory) {
         copiesAll = true;
         authorship.clear();
+        successions.await(byOid.values(), sameHistory);
         byOid.values().forEach(table -> absentees.add(table, sameHistory));
         SourceView.all(database).forEach(view -> absentees.add(view, sameHistory));
         List.copyOf(byOid.values()).forEach(this::drop);
@@ -560,28 +569,36 @@ public final class MirrorCatalog {
     /** The new copy that {@link #dropAll} began is about to be published. */
     public void endCopyOfAll() {
         copiesAll = false;
+        successions.forget();
     }
 
     /** Every new copy of a single table begins here. */
-    private void replace(MirroredTable table, SourceTable now, boolean empty, Set<Integer> textColumns, String cause) {
+    private void replace(
+            Successions.Earlier earlier, SourceTable now, boolean empty, Set<Integer> textColumns, String cause) {
+        MirroredTable table = earlier.table();
         LOG.info("Copying {} again: {}", now, cause);
         retire(table);
-        int successor = create(now, empty, textColumns, table).id();
+        int successor = create(now, empty, textColumns, earlier).id();
         states.passOn(table.id(), successor);
         states.explain(successor, cause);
     }
 
     @CanIgnoreReturnValue
     private MirroredTable create(
-            SourceTable source, boolean empty, Set<Integer> textColumns, @Nullable MirroredTable earlier) {
+            SourceTable source, boolean empty, Set<Integer> textColumns, Successions.@Nullable Earlier earlier) {
         boolean hadFeed = earlier != null || copiesAll || formerNames.mayInclude(source);
         Integer reserved = empty && !hadFeed ? reservedIds.remove(source) : null;
-        MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
-                .succeeding(firstIdOf(source, earlier));
+        Optional<Integer> firstId = firstIdOf(source, earlier == null ? null : earlier.table());
+        Optional<Successions.Earlier> predecessor =
+                Optional.ofNullable(earlier).or(() -> successions.claim(source, firstId));
+        MirroredTable fresh = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
+                .succeeding(firstId);
+        MirroredTable table = predecessor.map(it -> it.keepingLabels(fresh)).orElse(fresh);
         absentees.forget(source.oid());
         put(table);
         states.add(table.id(), empty ? Phase.LIVE : Phase.COPYING);
         mirrorWriter.define(table);
+        predecessor.ifPresent(it -> mirrorWriter.succeed(table, it.table(), it.of(table)));
         if (!empty) {
             mirrorWriter.setCopying(table, true);
         }

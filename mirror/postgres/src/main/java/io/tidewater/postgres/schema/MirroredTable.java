@@ -126,6 +126,16 @@ public record MirroredTable(
                 lacking);
     }
 
+    MirroredTable withColumns(List<Column> columns) {
+        return new MirroredTable(
+                source,
+                schema(id(), schema.version(), source, columns, schema.attributes()),
+                startedEmpty,
+                textColumns,
+                labels,
+                lacking);
+    }
+
     /** Whether some columns or partitions have yet to be read from the source. */
     public boolean isPartial() {
         return !lacking.isEmpty() || lastRewritten() > 0;

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans a schema change from a table's definitions before and after it. It reads and changes nothing else. */
 final class SchemaPlanner {
+    private static final int ALL_DIGITS_OF_A_SECOND = 6;
     private static final Set<ColumnType.Kind> STRINGS = EnumSet.of(ColumnType.Kind.TEXT, ColumnType.Kind.VARCHAR);
     private static final List<ColumnType.Kind> INTEGERS =
             List.of(ColumnType.Kind.SMALLINT, ColumnType.Kind.INTEGER, ColumnType.Kind.BIGINT);
@@ -222,15 +223,8 @@ final class SchemaPlanner {
     private Column successor(SourceColumn before, SourceColumn now, @Nullable ZoneId zone) {
         Column old = table.columnOf(before);
         Column fresh = MirroredTable.column(now, table.textColumns());
-        Optional<FormerColumn> former = Widenings.between(before, old.type(), now, fresh.type(), zone)
-                .map(conversion -> new FormerColumn(old, conversion, fresh.type()));
-        return new Column(
-                old.id() + Column.ID_STEP,
-                now.name(),
-                fresh.type(),
-                true,
-                former.flatMap(it -> old.initialDefault().map(it::convert)),
-                former.map(it -> it.listedIn(fresh.attributes())).orElse(fresh.attributes()));
+        return Successions.converted(table, old, now, fresh, Optional.ofNullable(zone))
+                .succeededAs(old.id() + Column.ID_STEP);
     }
 
     private static Optional<Column> added(SourceColumn source, Column column, @Nullable String defaultText) {
@@ -253,7 +247,8 @@ final class SchemaPlanner {
         DataType before = from.dataType();
         return from.type() == to.type()
                 && (to.typmod() < 0
-                        || (from.isTimestamp() && Widenings.keepsSeconds(before, to.dataType()))
+                        || (from.isTimestamp()
+                                && to.typmod() >= (from.typmod() < 0 ? ALL_DIGITS_OF_A_SECOND : from.typmod()))
                         || (from.typmod() >= 0
                                 && to.typmod() > from.typmod()
                                 && (before.base() != PgType.NUMERIC
@@ -261,7 +256,7 @@ final class SchemaPlanner {
     }
 
     /** Whether a cast leaves each value as the mirror has it. For text that holds within {@link #newLengthLimits}. */
-    private static boolean widens(ColumnType from, ColumnType to) {
+    static boolean widens(ColumnType from, ColumnType to) {
         return (STRINGS.contains(from.kind()) && STRINGS.contains(to.kind()))
                 || (INTEGERS.contains(from.kind()) && INTEGERS.indexOf(to.kind()) > INTEGERS.indexOf(from.kind()))
                 || (from.kind() == ColumnType.Kind.REAL && to.kind() == ColumnType.Kind.DOUBLE)

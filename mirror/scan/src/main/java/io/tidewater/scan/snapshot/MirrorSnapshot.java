@@ -1,6 +1,7 @@
 package io.tidewater.scan.snapshot;
 
-import com.google.common.collect.Lists;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
@@ -26,19 +27,28 @@ import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Descent;
+import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Span;
 import io.tidewater.table.state.TableState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** A version's target tables and the spans that follow them. Making one costs nothing: tables' parts are listed on first use. */
 public final class MirrorSnapshot implements Snapshot {
@@ -49,6 +59,10 @@ public final class MirrorSnapshot implements Snapshot {
     private final Watermark watermark;
     private final Schemas schemas;
     private final Map<Integer, TableParts> tables = new ConcurrentHashMap<>();
+    private final Supplier<Map<Integer, TableState>> foreseen = Suppliers.memoize(this::foresee);
+
+    /** A table's feed at this position: some steps, and those of the spans that follow them. */
+    private record FeedAt(Feed start, Iterable<Span> rest) {}
 
     /**
      * @param spans from the version's applied batch through {@code batch}, without a gap
@@ -116,22 +130,18 @@ public final class MirrorSnapshot implements Snapshot {
     public TableSummary summary(int tableId) {
         long pendingRows = 0;
         for (Span span : spans) {
-            pendingRows += new TableSteps(tableId, steps(span, tableId)).rows();
+            pendingRows += new TableSteps(tableId, span.steps(tableId)).rows();
         }
+        var feedAfter = new Position(feed(tableId).start().completeFrom().value() - 1);
         TableState table = version.tables().get(tableId);
         if (table == null) {
-            return new TableSummary(0, 0, 0, pendingRows, new Position(Math.max(0, definedAt(tableId) - 1)));
+            return new TableSummary(0, 0, 0, pendingRows, feedAfter);
         }
         long bytes = table.files().values().stream()
                 .map(target -> target.file())
                 .mapToLong(DataFile::length)
                 .sum();
-        return new TableSummary(
-                table.files().size(),
-                table.liveRows(),
-                bytes,
-                pendingRows,
-                new Position(Math.max(0, table.feed().oldestPosition().value() - 1)));
+        return new TableSummary(table.files().size(), table.liveRows(), bytes, pendingRows, feedAfter);
     }
 
     @Override
@@ -139,21 +149,38 @@ public final class MirrorSnapshot implements Snapshot {
         return Optional.ofNullable(version.tables().get(tableId));
     }
 
-    /** Where the feed of a table begins that has not been applied yet. */
-    private long definedAt(int tableId) {
-        return Streams.stream(spans)
-                .flatMap(span -> span.schemaChanges().stream())
-                .filter(change -> change instanceof SchemaChange.Define define && define.tableId() == tableId)
-                .findFirst()
-                .orElseThrow()
-                .position()
-                .value();
+    /** Only a table that is new or has taken a name since the version needs the spans to be folded. */
+    private FeedAt feed(int tableId) {
+        TableState table = version.tables().get(tableId);
+        if (table != null
+                && Streams.stream(spans)
+                        .flatMap(span -> span.schemaChanges().stream())
+                        .noneMatch(change -> change instanceof SchemaChange.Define define
+                                && define.tableId() == tableId
+                                && !define.table().hasNameOf(table.schema()))) {
+            return new FeedAt(table.feed(), spans);
+        }
+        TableState later = foreseen.get().get(tableId);
+        return new FeedAt(
+                later == null ? Feed.startingAt(position()) : later.feed(),
+                Iterables.filter(spans, span -> !isWhole(span)));
+    }
+
+    private Map<Integer, TableState> foresee() {
+        return version.tablesAfter(Iterables.filter(spans, this::isWhole));
+    }
+
+    private boolean isWhole(Span span) {
+        return span.end().position().isAtOrBefore(position());
     }
 
     @Override
     public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
         return StatementScans.open(
-                requests.stream().map(this::withinFeed).toList(), this::readable, caches, cancellation);
+                requests.stream().map(this::withinFeed).toList(),
+                request -> readable(request, cancellation),
+                caches,
+                cancellation);
     }
 
     @Override
@@ -166,10 +193,11 @@ public final class MirrorSnapshot implements Snapshot {
     public Split plan(ScanRequest request) {
         ScanRequest retained = withinFeed(request);
         return SplitPlanner.plan(
-                ReadException.translating(caches.storage()::whyMissing, () -> readable(retained)), retained);
+                ReadException.translating(caches.storage()::whyMissing, () -> readable(retained, Cancellation.NONE)),
+                retained);
     }
 
-    private TableParts readable(ScanRequest request) {
+    private TableParts readable(ScanRequest request, Cancellation cancellation) {
         TableSchema table = schemas.table(request);
         if (schemas.copying().contains(table.id())) {
             throw new ReadException(
@@ -177,7 +205,7 @@ public final class MirrorSnapshot implements Snapshot {
                     "table \"%s\" is still being copied from the source".formatted(table.name()));
         }
         caches.of(table.id()).noteQuery();
-        return request.feed() ? listFeed(request) : parts(table.id());
+        return request.feed() ? listFeed(request, cancellation) : parts(table.id());
     }
 
     @Override
@@ -215,7 +243,7 @@ public final class MirrorSnapshot implements Snapshot {
         for (Span span : spans) {
             Position end = span.end().position();
             wholeBatch = end.isAtOrBefore(position());
-            for (Step step : steps(span, tableId)) {
+            for (Step step : span.steps(tableId)) {
                 if (!wholeBatch && step.firstPosition().isAfter(position())) {
                     continue;
                 }
@@ -248,30 +276,53 @@ public final class MirrorSnapshot implements Snapshot {
     }
 
     /** Only the steps that the request may need. */
-    private TableParts listFeed(ScanRequest request) {
+    private TableParts listFeed(ScanRequest request, Cancellation cancellation) {
         int tableId = request.tableId();
-        var feed = new TableAt(schemas.table(tableId), true, batch, true, batch, List.of());
-        TableState table = version.tables().get(tableId);
-        PartTree applied = table == null
-                ? PartTree.EMPTY
-                : caches.of(tableId)
-                        .feedParts(table.feed(), PageChoice.of(table.feed().pages(), request, feed));
-        List<Part> parts = new ArrayList<>();
-        for (Span span : spans) {
-            steps(span, tableId).forEach(step -> parts.add(Part.Feed.of(step)));
+        var table = new TableAt(schemas.table(tableId), true, batch, true, batch, List.of());
+        FeedAt feed = feed(tableId);
+        List<FeedPage> pages = PageChoice.of(feed.start().pages(), request, table);
+        PartTree start = caches.of(tableId).feedParts(feed.start(), pages);
+        boolean inherits = !feed.start().past().inherited().isEmpty();
+        List<Part> parts = inherits ? withDescents(feed.start(), pages, start) : new ArrayList<>();
+        for (Span span : feed.rest()) {
+            span.steps(tableId).forEach(step -> parts.add(Part.Feed.of(step)));
         }
-        return new TableParts(feed, applied, parts, Optional.empty());
+        var listed = new TableParts(table, inherits ? PartTree.EMPTY : start, parts, Optional.empty());
+        FeedChecks.requireExact(listed, feed.start(), request, caches.view(table), cancellation);
+        return listed;
+    }
+
+    /** @param parts those of the chosen pages, and then the feed's unpaged steps */
+    private static List<Part> withDescents(Feed feed, List<FeedPage> chosen, PartTree parts) {
+        LongFunction<Descent> descents = feed.past().descents();
+        Set<Extent> wanted = chosen.stream().map(FeedPage::extent).collect(Collectors.toSet());
+        LongStream.Builder places = LongStream.builder();
+        long first = 0;
+        for (FeedPage page : feed.pages()) {
+            if (wanted.contains(page.extent())) {
+                LongStream.range(first, first + page.steps()).forEach(places);
+            }
+            first += page.steps();
+        }
+        LongStream.range(first, feed.size()).forEach(places);
+        return Streams.zip(
+                        parts.matching(_ -> true).stream(),
+                        places.build().boxed(),
+                        (part, place) -> ((Part.Feed) part).with(descents.apply(place)))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** The oldest files of a feed may hold a few changes whose neighbours have expired. */
     private ScanRequest withinFeed(ScanRequest request) {
-        TableState table = version.tables().get(request.tableId());
-        if (!request.feed() || table == null) {
+        if (!request.feed()) {
             return request;
         }
+        Feed feed = feed(request.tableId()).start();
+        FeedChecks.requireNothingMissed(
+                schemas.table(request.tableId()), feed, SkippedPositions.of(database()), request.filter());
         Filter retained = Filter.above(
                 ChangeColumns.POSITION.id(),
-                new Value.OfLong(table.feed().oldestPosition().value()),
+                new Value.OfLong(feed.oldestPosition().value()),
                 true);
         return new ScanRequest(
                 request.tableId(),
@@ -280,10 +331,5 @@ public final class MirrorSnapshot implements Snapshot {
                 Filter.and(request.filter(), retained),
                 request.topN(),
                 request.semiJoins());
-    }
-
-    private static List<Step> steps(Span span, int tableId) {
-        int index = Collections.binarySearch(Lists.transform(span.tables(), TableSteps::tableId), tableId);
-        return index < 0 ? List.of() : span.tables().get(index).steps();
     }
 }

@@ -56,6 +56,7 @@ public record Schemas(
                 case SchemaChange.Copying flag -> nowCopying.remove(flag.tableId());
                 case SchemaChange.OfDatabase described ->
                     nowDatabase = described.change().applyTo(nowDatabase);
+                case SchemaChange.Succession _ -> {}
                 case SchemaChange.Drop drop -> {
                     tables.remove(drop.tableId());
                     nowCopying.remove(drop.tableId());

@@ -10,6 +10,7 @@ import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.Descent;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
@@ -29,6 +30,10 @@ public sealed interface Part extends Statistics {
     /** The column to ask the file for. */
     default Column resolve(Column column) {
         return column;
+    }
+
+    default List<Column> resolve(List<Column> columns) {
+        return this instanceof Feed ? columns.stream().map(this::resolve).toList() : columns;
     }
 
     @Override
@@ -86,7 +91,15 @@ public sealed interface Part extends Statistics {
     }
 
     /** A step read as history, with none of its rows hidden. A truncation is one row, in a file that is stored nowhere. */
-    record Feed(Step step, DataFile file) implements Part {
+    record Feed(Step step, DataFile file, Descent descent) implements Part {
+        private Feed(Step step, DataFile file) {
+            this(step, file, Descent.NONE);
+        }
+
+        public Feed with(Descent earlierCopies) {
+            return new Feed(step, file, earlierCopies);
+        }
+
         public static Feed of(Step step) {
             return switch (step) {
                 case Segment segment -> new Feed(step, segment.file());
@@ -122,13 +135,13 @@ public sealed interface Part extends Statistics {
 
         @Override
         public Column resolve(Column column) {
-            return step instanceof Segment segment ? segment.resolve(column) : column;
+            return step instanceof Segment segment ? segment.resolve(descent.resolve(column)) : column;
         }
 
         /** Where the file lacks a column, its deletes are null although the statistics show the default alone. */
         @Override
         public ColumnStats adjust(Column column, ColumnStats stats) {
-            return column.initialDefault().isPresent() && stats.nullCount() == 0
+            return descent.resolve(column).initialDefault().isPresent() && stats.nullCount() == 0
                     ? new ColumnStats(stats.columnId(), SOME_NULLS, stats.nanCount(), stats.min(), stats.max())
                     : stats;
         }

@@ -11,6 +11,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.Descent;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -84,6 +85,7 @@ public final class SplitCodec {
             case Part.Feed feed -> {
                 out.write(2);
                 feed.step().writeTo(out, out::writeString);
+                feed.descent().writeTo(out);
             }
         }
     }
@@ -98,7 +100,7 @@ public final class SplitCodec {
                         in.readVarLong(),
                         in.readVarLong(),
                         in.readVarLong());
-            case 2 -> Part.Feed.of(Step.readFrom(in, in::readString));
+            case 2 -> Part.Feed.of(Step.readFrom(in, in::readString)).with(Descent.readFrom(in));
             case 3 -> new Part.Gathered(new EncodedFile(in.readSized(), DataFile.readFrom(in, "")));
             default -> throw in.damaged("a part has an unknown tag");
         };

@@ -1,7 +1,7 @@
 package io.tidewater.scan.view;
 
 import com.google.common.collect.ObjectArrays;
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.scan.column.DecodedColumn;
@@ -25,7 +25,7 @@ final class CachedGroup {
     private static final int SCANS_BEFORE_INDEX = 4;
 
     /** The slots of the columns in use, and beside them their keys, which are searched without touching the slots. */
-    private record Columns(int[] keys, ColumnSlots[] slots) {}
+    private record Columns(long[] keys, ColumnSlots[] slots) {}
 
     private static final class ColumnSlots {
         final Slot<DecodedColumn> values;
@@ -47,7 +47,7 @@ final class CachedGroup {
     private final boolean passing;
     private final Slot<CachedKeys> keys;
     private final Slot<MaskHistory> masks;
-    private volatile Columns columns = new Columns(new int[0], new ColumnSlots[0]);
+    private volatile Columns columns = new Columns(new long[0], new ColumnSlots[0]);
 
     /** @param passing whether it is read once */
     CachedGroup(CachedFile file, RowGroup layout, boolean passing) {
@@ -172,7 +172,7 @@ final class CachedGroup {
 
     private @Nullable ColumnSlots find(Column column) {
         Columns known = columns;
-        int key = key(column);
+        long key = key(column);
         for (int i = 0; i < known.keys.length; i++) {
             if (known.keys[i] == key) {
                 return known.slots[i];
@@ -181,9 +181,11 @@ final class CachedGroup {
         return null;
     }
 
-    /** A numeric that has been widened from a long to bytes is cached apart from its narrow form. */
-    private static int key(Column column) {
-        return column.type().isLong() ? column.id() : ~column.id();
+    /** A numeric that has been widened from a long to bytes is cached apart from its narrow form, and converted values by their type. */
+    private static long key(Column column) {
+        int id = column.type().isLong() ? column.id() : ~column.id();
+        boolean mayBeConverted = column.id() >= Column.ID_STEP && column.id() < TableSchema.ROW_ID.id();
+        return mayBeConverted ? (long) column.type().hashCode() << Integer.SIZE ^ Integer.toUnsignedLong(id) : id;
     }
 
     private synchronized ColumnSlots add(Column column) {
@@ -192,7 +194,7 @@ final class CachedGroup {
             slots = new ColumnSlots(file);
             Columns known = columns;
             columns = new Columns(
-                    Ints.concat(known.keys, new int[] {key(column)}), ObjectArrays.concat(known.slots, slots));
+                    Longs.concat(known.keys, new long[] {key(column)}), ObjectArrays.concat(known.slots, slots));
         }
         return slots;
     }

@@ -11,6 +11,7 @@ import io.tidewater.table.key.Keys;
 import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.Mask;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,18 +71,23 @@ public final class Group implements Predicate.Rows {
         return cached.column(part.resolve(column));
     }
 
+    /** For a column that is resolved already. */
+    public ColumnVector stored(Column column) {
+        return cached.column(column).vector();
+    }
+
     /** True only if what is cached shows at once that no row has one of the values. */
     public boolean isKnownToLack(Column column, ValueSet values) {
         return isDecoded(column) && column(column).isKnownToLack(values);
     }
 
     public boolean isDecoded(Column column) {
-        return cached.has(column);
+        return cached.has(part instanceof Part.Feed ? part.resolve(column) : column);
     }
 
     public boolean isDecoded(List<Column> columns) {
         for (Column column : columns) {
-            if (!cached.has(column)) {
+            if (!isDecoded(column)) {
                 return false;
             }
         }
@@ -90,18 +96,18 @@ public final class Group implements Predicate.Rows {
 
     /** Whether reading the columns would not wait for the store. */
     public boolean isAtHand(List<Column> columns) {
-        return isDecoded(columns) || cached.hasBytesOf(columns);
+        return isDecoded(columns) || cached.hasBytesOf(part.resolve(columns));
     }
 
     public void readAhead(List<Column> columns) {
-        cached.readAhead(columns);
+        cached.readAhead(part.resolve(columns));
     }
 
     /** What fetching the columns of many such groups brings of this one. */
     public long bytesFetchedFor(List<Column> columns) {
         return part.file().isInterleaved()
                 ? cached.layout().length()
-                : cached.lacking(columns).stream()
+                : cached.lacking(part.resolve(columns)).stream()
                         .mapToLong(ColumnChunk::length)
                         .sum();
     }

@@ -147,7 +147,7 @@ public final class TableView {
             }
             RowGroup layout = group.cached().layout();
             List<Keys> own = probes == null ? null : reaching(probes, layout.keys());
-            chunks.addAll(layout.chunks(columns));
+            chunks.addAll(layout.chunks(group.part().resolve(columns)));
             if (own != null && !own.isEmpty()) {
                 chunks.addAll(layout.chunks(schema.keyColumns()));
             }
@@ -199,7 +199,8 @@ public final class TableView {
     /** Starts to fetch the columns of some groups of one file, in few requests. */
     public void readAhead(List<Group> groups, List<Column> columns) {
         List<ColumnChunk> chunks = new ArrayList<>();
-        groups.forEach(group -> chunks.addAll(group.cached().lacking(columns)));
+        groups.forEach(
+                group -> chunks.addAll(group.cached().lacking(group.part().resolve(columns))));
         if (!chunks.isEmpty()) {
             groups.getFirst().cached().file().readAhead(chunks);
         }
@@ -207,14 +208,15 @@ public final class TableView {
 
     /** Notes that a lookup lacks these columns of one of the file's groups. See {@link CachedFile#noteMiss}. */
     public void noteMiss(Part part, List<Column> columns) {
-        file(part).noteMiss(columns);
+        file(part).noteMiss(part.resolve(columns));
     }
 
     /** The same, but it waits for them. */
     public void fetch(List<Group> groups, List<Column> columns) {
         CachedFile file = groups.getFirst().cached().file();
         List<ColumnChunk> chunks = new ArrayList<>();
-        groups.forEach(group -> chunks.addAll(group.cached().lacking(columns)));
+        groups.forEach(
+                group -> chunks.addAll(group.cached().lacking(group.part().resolve(columns))));
         for (ByteRange range : file.covering(chunks)) {
             if (!file.bytes().holds(range.from(), range.length())) {
                 file.bytes().read(range.from(), range.length());

@@ -4,6 +4,7 @@ import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.TableSchema;
 
@@ -26,6 +27,9 @@ public sealed interface SchemaChange {
     /** The table is gone for good: its id is never used again. */
     record Drop(Position position, int tableId) implements OfTable {}
 
+    /** The table is a new copy of another, and goes on with its feed. The same commit drops the one, and then defines the other. */
+    record Succession(Position position, int tableId, int predecessorId, Predecessor predecessor) implements OfTable {}
+
     /** While a table is being copied from the source it holds only some of its rows, and reads of it must fail. */
     record Copying(Position position, int tableId, boolean copying) implements OfTable {}
 
@@ -42,6 +46,12 @@ public sealed interface SchemaChange {
             case Drop drop -> {
                 out.write(1);
                 out.writeVarLong(drop.tableId());
+            }
+            case Succession succession -> {
+                out.write(5);
+                out.writeVarLong(succession.tableId());
+                out.writeVarLong(succession.predecessorId());
+                succession.predecessor().writeTo(out);
             }
             case Copying copying -> {
                 out.write(2);
@@ -63,6 +73,7 @@ public sealed interface SchemaChange {
             case 2 -> new Copying(position, in.readVarInt(), in.readBoolean());
             case 3 -> new OfDatabase(position, AttributeChange.readFrom(in, false));
             case 4 -> new OfDatabase(position, AttributeChange.readFrom(in, true));
+            case 5 -> new Succession(position, in.readVarInt(), in.readVarInt(), Predecessor.readFrom(in));
             default -> throw in.damaged("a schema change has an unknown tag");
         };
     }

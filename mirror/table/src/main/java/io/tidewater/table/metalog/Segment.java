@@ -1,5 +1,7 @@
 package io.tidewater.table.metalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.base.Position;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
@@ -52,6 +54,13 @@ public record Segment(Kind kind, DataFile file, int deadRows, Optional<Commit> c
     @Override
     public Position lastPosition() {
         return position(stats(ChangeColumns.POSITION).max());
+    }
+
+    @Override
+    public Commit lastCommit() {
+        return new Commit(
+                lastPosition(),
+                ((Value.OfLong) requireNonNull(stats(ChangeColumns.COMMIT_TIME).max())).number());
     }
 
     private Position position(@Nullable Value bound) {

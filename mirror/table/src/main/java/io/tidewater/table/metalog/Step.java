@@ -14,6 +14,9 @@ public sealed interface Step permits Segment, Truncation {
 
     Position lastPosition();
 
+    /** Its last position, with the latest of its times. */
+    Commit lastCommit();
+
     /** The caller says how a segment's object name is stored, since many segments share one. */
     default void writeTo(ByteOutput out, Consumer<String> writeObject) {
         out.writeBoolean(this instanceof Segment);
@@ -24,10 +27,10 @@ public sealed interface Step permits Segment, Truncation {
                 segment.file().writeWithoutObject(out);
                 out.writeVarLong(segment.deadRows());
                 out.writeBoolean(segment.commit().isPresent());
-                segment.commit().ifPresent(commit -> writeCommit(out, commit));
+                segment.commit().ifPresent(commit -> commit.writeTo(out));
             }
             case Truncation(Commit commit, long sequence) -> {
-                writeCommit(out, commit);
+                commit.writeTo(out);
                 out.writeVarLong(sequence);
             }
         }
@@ -35,21 +38,12 @@ public sealed interface Step permits Segment, Truncation {
 
     static Step readFrom(ByteInput in, Supplier<String> readObject) {
         if (!in.readBoolean()) {
-            return new Truncation(readCommit(in), in.readVarLong());
+            return new Truncation(Commit.readFrom(in), in.readVarLong());
         }
         return new Segment(
                 in.readChoice(Segment.Kind.values()),
                 DataFile.readFrom(in, readObject.get()),
                 in.readVarInt(),
-                in.readBoolean() ? Optional.of(readCommit(in)) : Optional.empty());
-    }
-
-    private static void writeCommit(ByteOutput out, Commit commit) {
-        out.writeVarLong(commit.position().value());
-        out.writeZigZag(commit.timeMicros());
-    }
-
-    private static Commit readCommit(ByteInput in) {
-        return new Commit(new Position(in.readVarLong()), in.readZigZag());
+                in.readBoolean() ? Optional.of(Commit.readFrom(in)) : Optional.empty());
     }
 }

@@ -13,4 +13,9 @@ public record Truncation(Commit commit, long sequence) implements Step {
     public Position lastPosition() {
         return commit.position();
     }
+
+    @Override
+    public Commit lastCommit() {
+        return commit;
+    }
 }

@@ -4,7 +4,6 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
-import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.schema.Values;
@@ -43,15 +42,12 @@ public record ColumnStats(
         return this;
     }
 
-    /** Those of the column that took the former one's place. Text need not sort as its old values did, so it is unbounded. */
-    ColumnStats converted(FormerColumn former, int id) {
-        if (min == null) {
-            return new ColumnStats(id, nullCount, 0, null, null);
+    /** Those of the column that took the former one's place. Its values need not sort as the old ones did, so they are unbounded. */
+    ColumnStats converted(Column successor) {
+        if (min == null && nanCount == 0) {
+            return new ColumnStats(successor.id(), nullCount, 0, null, null);
         }
-        ColumnType type = former.successor();
-        return max != null && (type.isLong() || type.kind() == ColumnType.Kind.NUMERIC)
-                ? new ColumnStats(id, nullCount, 0, former.convertBound(min, -1), former.convertBound(max, 1))
-                : new ColumnStats(id, nullCount, 0, new Value.OfBytes(new byte[0]), null);
+        return new ColumnStats(successor.id(), nullCount, 0, Values.least(successor.type()), null);
     }
 
     /** The statistics of both sets of rows together. */

@@ -57,12 +57,19 @@ public record DataFile(
         return FormerColumn.storedIn(this::hasId, column);
     }
 
+    /** The column under the id and type that the file has it by, or as it is if the file has none of its values. */
+    public Column asStored(Column column) {
+        return has(column)
+                ? column
+                : former(column).map(former -> asStored(former.column())).orElse(column);
+    }
+
     /** The statistics of what reading the column gives, also where the file lacks it or has a narrower type. */
     public ColumnStats stats(Column column) {
         ColumnStats stats = withColumnId(columns, column.id(), ColumnStats::columnId);
         return stats == null
                 ? former(column)
-                        .map(former -> stats(former.column()).converted(former, column.id()))
+                        .map(former -> stats(former.column()).converted(column))
                         .orElseGet(() -> ColumnStats.ofDefault(column, rows))
                 : stats.widenedTo(column.type());
     }
@@ -83,6 +90,10 @@ public record DataFile(
     /** Whether a column cannot be fetched without the others in a few requests. */
     public boolean isInterleaved() {
         return !byColumn && rows > ParquetWriter.ROW_GROUP_ROWS;
+    }
+
+    public DataFile with(List<ColumnStats> stats) {
+        return new DataFile(object, offset, length, byColumn, indexOffset, indexLength, rows, groupBytes, keys, stats);
     }
 
     /** The same bytes in another place. */

@@ -16,6 +16,7 @@ import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +33,7 @@ public final class ParquetWriter {
 
     private final List<Column> columns;
     private final List<Integer> keyColumnIds;
-    private final KeyEncoding keyEncoding;
+    private final Optional<KeyEncoding> keyEncoding;
     private final StandardFooter footer;
     private final ByteOutput file = new ByteOutput(4096);
     private final List<RowGroup> groups = new ArrayList<>();
@@ -44,10 +45,12 @@ public final class ParquetWriter {
     private long largestGroupBytes;
     private Key lastKey = new Key(new byte[0]);
 
+    /** @param keyColumnIds none for a file that only Iceberg clients read, whose rows may be in any order */
     public ParquetWriter(List<Column> columns, List<Integer> keyColumnIds) {
         this.columns = List.copyOf(columns);
         this.keyColumnIds = List.copyOf(keyColumnIds);
-        this.keyEncoding = new KeyEncoding(columns, keyColumnIds);
+        this.keyEncoding =
+                keyColumnIds.isEmpty() ? Optional.empty() : Optional.of(new KeyEncoding(columns, keyColumnIds));
         this.footer = new StandardFooter(columns, keyColumnIds);
         this.buffers = columns.stream().map(ChunkBuffer::of).toArray(ChunkBuffer[]::new);
         file.write(MAGIC);
@@ -216,7 +219,10 @@ public final class ParquetWriter {
 
     /** Rows out of order would escape their masks without a sign, so they never reach a file. */
     private KeyRange checkedKeys() {
-        Keys keys = keyEncoding.keysOfColumns(column -> {
+        if (keyEncoding.isEmpty()) {
+            return new KeyRange(lastKey, lastKey);
+        }
+        Keys keys = keyEncoding.get().keysOfColumns(column -> {
             checkArgument(buffers[column].nullCount() == 0, "A key column holds NULL");
             return buffers[column].values();
         });

@@ -49,7 +49,7 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
         ColumnChunk chunk = chunk(column.id());
         return chunk == null
                 ? former(column)
-                        .map(former -> stats(former.column()).converted(former, column.id()))
+                        .map(former -> stats(former.column()).converted(column))
                         .orElseGet(() -> ColumnStats.ofDefault(column, rows))
                 : chunk.stats().widenedTo(column.type());
     }
@@ -70,11 +70,12 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
         return FormerColumn.storedIn(id -> chunk(id) != null, column);
     }
 
+    /** A value without an equal becomes null, so a reader of the feed must look for those first. */
     private static ColumnVector converted(ColumnVector stored, FormerColumn former) {
-        VectorBuilder vector = VectorBuilder.of(former.successor(), stored.size());
+        VectorBuilder vector = VectorBuilder.of(former.successor().type(), stored.size());
         for (int row = 0; row < stored.size(); row++) {
             Value value = stored.value(row);
-            vector.addValue(value == null ? null : former.convert(value));
+            vector.addValue(value == null ? null : former.convert(value).orElse(null));
         }
         return vector.build();
     }

@@ -1,125 +1,122 @@
 package io.tidewater.table.schema;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.CharMatcher;
-import com.google.common.math.LongMath;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.Codecs;
-import io.tidewater.pgsql.codec.DateTimes;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * A cast that cannot fail.
+ * Finds the value of one type that equals a value of another. It never rounds, cuts or guesses, so some values have none.
+ * A type without a codec counts as text.
  *
- * @param size the characters to pad to, or the digits after the point; negative to leave them as they are
- * @param zone that of a timestamp's wall clock
+ * @param zone relates wall clocks to instants. Without it, neither has an equal among the others.
  */
-public record Conversion(Kind kind, int size, ZoneId zone) {
+public record Conversion(DataType from, DataType to, Optional<ZoneId> zone) {
     private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
-    private static final long BEYOND_ANY_CHANGE_OF_CLOCKS = TimeUnit.DAYS.toMicros(2);
 
-    /** Stored by name. */
-    public enum Kind {
-        /** The text stays as it is. */
-        SAME,
-        /** Its trailing spaces go, and it is padded anew. */
-        PADDED,
-        /** An integer or a numeric becomes a numeric that has room for it, or text. */
-        NUMBER,
-        /** A date becomes a timestamp, and one beyond their range becomes infinity. */
-        MIDNIGHT,
-        /** A timestamp gains a time zone. One that leaves the range by that becomes infinity. */
-        INSTANT,
-        /** The reverse. */
-        WALL_CLOCK
-    }
+    /** No setting changes what these spellings mean. */
+    private static final Pattern ISO_TIME = Pattern.compile(
+            "-?infinity|\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?( ?(?:Z|UTC|[+-]\\d\\d(?::?\\d\\d)?))?)?");
 
-    public Value apply(Value value, ColumnType from, ColumnType to) {
-        return switch (kind) {
-            case SAME -> value;
-            case PADDED -> {
-                String text = CharMatcher.is(' ').trimTrailingFrom(text(value));
-                yield bytes(text + " ".repeat(Math.max(0, size - text.codePointCount(0, text.length()))));
-            }
-            case NUMBER -> number(value, from, to);
-            case MIDNIGHT -> {
-                long micros = LongMath.saturatedMultiply(((Value.OfLong) value).number(), TimeUnit.DAYS.toMicros(1));
-                yield new Value.OfLong(Math.max(micros, -Long.MAX_VALUE));
-            }
-            case INSTANT, WALL_CLOCK ->
-                value instanceof Value.OfLong(long micros) ? new Value.OfLong(shifted(micros)) : shiftedText(value);
-        };
-    }
+    /** These lose nothing of a text that they accept, but its spelling. */
+    private static final Set<PgType> FREELY_SPELT =
+            Set.of(PgType.BOOL, PgType.UUID, PgType.JSON, PgType.JSONB, PgType.BYTEA, PgType.INTERVAL);
 
-    /**
-     * Converts a bound of values. Where the clocks change, a shift does not keep their order.
-     *
-     * @param side -1 for the lower bound, 1 for the upper
-     */
-    Value bound(Value value, int side, ColumnType from, ColumnType to) {
-        Value converted = apply(value, from, to);
-        if (zone.getRules().isFixedOffset()) {
-            return converted;
-        }
-        long micros = LongMath.saturatedAdd(((Value.OfLong) converted).number(), side * BEYOND_ANY_CHANGE_OF_CLOCKS);
-        return new Value.OfLong(Math.max(micros, -Long.MAX_VALUE));
-    }
-
-    private long shifted(long micros) {
+    /** Takes and gives the text that PostgreSQL prints in UTC. */
+    Optional<String> apply(String text) {
         try {
-            return kind == Kind.INSTANT ? DateTimes.toInstant(micros, zone) : DateTimes.toLocal(micros, zone);
+            if (to.base().isString()) {
+                return Optional.of(asString(text));
+            }
+            boolean isText = from.base().isString() || from.base() == PgType.JSON || from.base() == PgType.JSONB;
+            return isText ? parsed(text) : converted(text, from);
         } catch (PgException _) {
-            return Long.signum(micros) * DateTimes.TIMESTAMP_INFINITY;
+            return Optional.empty();
         }
     }
 
-    /** A timestamp beyond the range stays as it is, so that a query which reads it still fails. */
-    private Value shiftedText(Value value) {
-        DataType local = DataType.of(PgType.TIMESTAMP);
-        DataType instant = DataType.of(PgType.TIMESTAMPTZ);
-        var time = new Datum();
-        try {
-            Codecs.parse(text(value), kind == Kind.INSTANT ? local : instant, ZoneOffset.UTC, time);
-        } catch (PgException _) {
-            return value;
-        }
-        time.setLong(shifted(time.asLong()));
-        return bytes(Codecs.format(kind == Kind.INSTANT ? instant : local, time, ZoneOffset.UTC));
+    private String asString(String text) {
+        boolean pads = to.base() == PgType.BPCHAR && to.hasModifier();
+        boolean unpads = from.base() == PgType.BPCHAR && to.base() != PgType.BPCHAR;
+        String bare = pads || unpads ? CharMatcher.is(' ').trimTrailingFrom(text) : text;
+        String word = from.base() == PgType.BOOL ? Boolean.toString(text.equals("t")) : bare;
+        return pads ? word + " ".repeat(Math.max(0, to.length() - word.codePointCount(0, word.length()))) : word;
     }
 
-    private Value number(Value value, ColumnType from, ColumnType to) {
-        boolean printed = from.kind() == ColumnType.Kind.OTHER;
-        if (printed && NOT_FINITE.contains(text(value))) {
-            return value;
+    /** Text is first read as the type that holds all of it, since a narrower one would drop the rest in silence. */
+    private Optional<String> parsed(String text) {
+        if (to.base().isNumber()) {
+            return converted(text, DataType.of(PgType.NUMERIC));
         }
-        BigDecimal number = switch (value) {
-            case Value.OfLong(long unscaled) -> BigDecimal.valueOf(unscaled, from.scale());
-            case Value.OfBytes(byte[] bytes) ->
-                printed ? new BigDecimal(text(value)) : new BigDecimal(new BigInteger(bytes), from.scale());
-        };
-        BigDecimal scaled = number.setScale(Math.max(size, number.scale()));
-        if (to.kind() != ColumnType.Kind.NUMERIC) {
-            return bytes(scaled.toPlainString());
+        if (to.base() == PgType.DATE || to.base() == PgType.TIMESTAMP || to.base() == PgType.TIMESTAMPTZ) {
+            Matcher time = ISO_TIME.matcher(text);
+            return time.matches()
+                    ? converted(text, DataType.of(time.group(1) == null ? PgType.TIMESTAMP : PgType.TIMESTAMPTZ))
+                    : Optional.empty();
         }
-        return to.isLong()
-                ? new Value.OfLong(scaled.unscaledValue().longValueExact())
-                : Values.wide(scaled.unscaledValue());
+        return Optional.of(Codecs.normalize(text, target(), ZoneOffset.UTC))
+                .filter(result -> FREELY_SPELT.contains(to.base()) || result.equals(text));
     }
 
-    private static String text(Value value) {
-        return new String(((Value.OfBytes) value).bytes(), UTF_8);
+    /** A cast is exact if the cast back restores the value. */
+    private Optional<String> converted(String text, DataType type) {
+        if (to.base().isNumber() && (type.base().isNumber() || type.base() == PgType.BOOL)) {
+            DataType numeric = DataType.of(PgType.NUMERIC);
+            String number = Codecs.normalize(asDigits(text, type), numeric, ZoneOffset.UTC);
+            return Optional.of(cast(number, numeric, to))
+                    .filter(result -> NOT_FINITE.contains(number)
+                            ? result.equals(number)
+                            : new BigDecimal(result).compareTo(new BigDecimal(number)) == 0);
+        }
+        boolean shifts = isInstant(type) != isInstant(to);
+        if (shifts && zone.isEmpty()) {
+            return Optional.empty();
+        }
+        String result = cast(text, type, target());
+        // Where the clocks change, a shift has no way back, and is still the source's own.
+        return Optional.of(result)
+                .filter(_ -> (shifts && isTimestamp(type) && isTimestamp(to))
+                        || cast(
+                                        type.base().isNumber() ? asDigits(result, to) : result,
+                                        type.base().isNumber() ? type : to,
+                                        type)
+                                .equals(Codecs.normalize(text, type, ZoneOffset.UTC)));
     }
 
-    private static Value bytes(String text) {
-        return new Value.OfBytes(text.getBytes(UTF_8));
+    /** A time keeps all its digits and a string its length, whatever the new type allows. */
+    private DataType target() {
+        PgType scalar = scalar(to);
+        return scalar == PgType.NUMERIC || scalar == PgType.BPCHAR ? to : DataType.of(to.base());
+    }
+
+    private String cast(String text, DataType source, DataType target) {
+        var value = new Datum();
+        Codecs.cast(text, source.base(), target, zone.orElse(ZoneOffset.UTC), value);
+        return Codecs.format(target, value, ZoneOffset.UTC);
+    }
+
+    private static String asDigits(String text, DataType type) {
+        return type.base() != PgType.BOOL ? text : text.equals("t") ? "1" : "0";
+    }
+
+    private static boolean isInstant(DataType type) {
+        return scalar(type) == PgType.TIMESTAMPTZ;
+    }
+
+    private static boolean isTimestamp(DataType type) {
+        return type.base() == PgType.TIMESTAMP || type.base() == PgType.TIMESTAMPTZ;
+    }
+
+    private static PgType scalar(DataType type) {
+        return type.base().isArray() ? type.base().element() : type.base();
     }
 }

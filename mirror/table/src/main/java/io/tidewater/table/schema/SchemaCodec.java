@@ -36,7 +36,7 @@ public final class SchemaCodec {
                 attributes.get());
     }
 
-    private static void writeColumn(ByteOutput out, Column column) {
+    static void writeColumn(ByteOutput out, Column column) {
         out.writeVarLong(column.id());
         out.writeString(column.name());
         out.writeString(column.type().kind().name());
@@ -48,7 +48,7 @@ public final class SchemaCodec {
         column.attributes().writeTo(out);
     }
 
-    private static Column readColumn(ByteInput in, Supplier<Attributes> attributes) {
+    static Column readColumn(ByteInput in, Supplier<Attributes> attributes) {
         return new Column(
                 in.readVarInt(),
                 in.readString(),

@@ -49,6 +49,10 @@ public record TableSchema(
                 .findFirst();
     }
 
+    public boolean hasNameOf(TableSchema other) {
+        return name.equals(other.name) && namespace.equals(other.namespace);
+    }
+
     public boolean hasRowId() {
         return keyColumnIds.size() == 1 && keyColumnIds.getFirst() == ROW_ID.id();
     }

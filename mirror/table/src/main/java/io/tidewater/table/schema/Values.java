@@ -22,6 +22,20 @@ public final class Values {
         return type.kind() == ColumnType.Kind.REAL || type.kind() == ColumnType.Kind.DOUBLE;
     }
 
+    /** No value of the type sorts before it. */
+    public static Value least(ColumnType type) {
+        if (type.isLong()) {
+            return new Value.OfLong(
+                    isFloating(type) ? Double.doubleToLongBits(Double.NEGATIVE_INFINITY) : Long.MIN_VALUE);
+        }
+        if (type.kind() != ColumnType.Kind.NUMERIC) {
+            return new Value.OfBytes(new byte[0]);
+        }
+        byte[] wide = new byte[WIDE_BYTES];
+        wide[0] = Byte.MIN_VALUE;
+        return new Value.OfBytes(wide);
+    }
+
     /** A value that was stored under an earlier, narrower type, in the form that it has under this one. */
     public static Value widen(Value value, ColumnType type) {
         if (!type.isLong() && value instanceof Value.OfLong(long unscaled)) {

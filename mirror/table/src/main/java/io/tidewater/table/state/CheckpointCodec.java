@@ -5,6 +5,7 @@ import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.TableSchema;
@@ -45,6 +46,8 @@ public final class CheckpointCodec {
         state.database().writeTo(out);
         state.tables().values().forEach(table -> out.writeList(table.indexes().values(), index -> index.writeTo(out)));
         state.tables().values().forEach(table -> out.writeList(table.feed().pages(), page -> page.writeTo(out)));
+        state.tables().values().forEach(table -> table.feed().past().writeTo(out));
+        state.vacated().writeTo(out);
         return out.toChecksummedBytes();
     }
 
@@ -78,8 +81,20 @@ public final class CheckpointCodec {
                     .map(table -> table.with(new Feed(
                             table.feed().oldestPosition(),
                             in.readList(() -> FeedPage.readFrom(in)),
-                            table.feed().items())))
+                            table.feed().items(),
+                            table.feed().past())))
                     .toList();
+        }
+        VacatedNames vacated = VacatedNames.NONE;
+        if (in.remaining() > 0) {
+            tables = tables.stream()
+                    .map(table -> table.with(new Feed(
+                            table.feed().oldestPosition(),
+                            table.feed().pages(),
+                            table.feed().items(),
+                            FeedPast.readFrom(in))))
+                    .toList();
+            vacated = VacatedNames.readFrom(in);
         }
         Map<String, Integer> uses = new HashMap<>();
         Stream.concat(
@@ -97,6 +112,7 @@ public final class CheckpointCodec {
                 nextFileId,
                 database,
                 index(tables, TableState::id),
+                vacated,
                 index(pending, span -> span.end().batch().value()),
                 condemned,
                 HashTreePMap.from(uses));
@@ -115,7 +131,10 @@ public final class CheckpointCodec {
         TableSchema schema = SchemaCodec.read(in);
         boolean copying = in.readBoolean();
         List<TargetFile> files = in.readList(() -> TargetFile.readFrom(in));
-        Feed feed = new Feed(new Position(in.readVarLong()), List.of(), readNumbered(in, () -> Feed.Item.readFrom(in)));
+        var oldest = new Position(in.readVarLong());
+        // Before format 4, nothing says whether entries have expired.
+        var past = FeedPast.NONE.missing(new Commit(new Position(Math.max(0, oldest.value() - 1)), 0));
+        Feed feed = new Feed(oldest, List.of(), readNumbered(in, () -> Feed.Item.readFrom(in)), past);
         return new TableState(
                 schema,
                 copying,

@@ -1,11 +1,14 @@
 package io.tidewater.table.state;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
+import io.tidewater.table.schema.Predecessor;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -18,7 +21,7 @@ import org.pcollections.TreePMap;
  * @param pages the oldest steps, in order
  * @param items the steps after those, in order, under numbers that have gaps
  */
-public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long, Item> items) {
+public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long, Item> items, FeedPast past) {
     /** A step, and when it was applied by the log's clock. */
     public record Item(Step step, long appliedMillis) {
         Stream<String> objects() {
@@ -33,6 +36,15 @@ public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long,
         static Item readFrom(ByteInput in) {
             return new Item(Step.readFrom(in, in::readString), in.readVarLong());
         }
+    }
+
+    public static Feed startingAt(Position position) {
+        return new Feed(position, List.of(), TreePMap.empty(), FeedPast.NONE);
+    }
+
+    /** A reader who goes on from here misses nothing. */
+    public Position completeFrom() {
+        return Comparators.max(oldestPosition, after(past.lastMissing()));
     }
 
     /** All of them, reading one page at a time. */
@@ -57,17 +69,57 @@ public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long,
     }
 
     Feed with(TreePMap<Long, Item> newItems) {
-        return new Feed(oldestPosition, pages, newItems);
+        return new Feed(oldestPosition, pages, newItems, past);
+    }
+
+    Feed missing(Commit entry) {
+        return new Feed(oldestPosition, pages, items, past.missing(entry));
+    }
+
+    /** What is left once the oldest steps have gone, of which this was the newest entry. */
+    Feed expired(Commit last, List<FeedPage> keptPages, TreePMap<Long, Item> keptItems) {
+        long kept = keptPages.stream().mapToLong(FeedPage::steps).sum() + keptItems.size();
+        return new Feed(
+                Comparators.max(oldestPosition, after(last)),
+                keptPages,
+                keptItems,
+                past.missing(last).withoutFirst(size() - kept));
+    }
+
+    /** @param next the feed of a new copy, which has no pages yet */
+    Feed continuedBy(Feed next, Predecessor writer) {
+        var joined = new Feed(
+                oldestPosition, pages, items, past.handedOn(size(), writer).missing(next.past.lastMissing()));
+        for (Item item : next.items.values()) {
+            joined = joined.plus(item);
+        }
+        return joined;
+    }
+
+    /** The newest entry at or before a position, missing or not. Where a step reaches past it, that position itself. */
+    Commit lastEntryThrough(Position position) {
+        Commit last = Stream.concat(
+                        pages.stream().map(FeedPage::lastCommit),
+                        unpagedSteps()
+                                .filter(step -> step.firstPosition().isAtOrBefore(position))
+                                .map(Step::lastCommit))
+                .reduce(past.lastMissing(), Commit::orLater);
+        return new Commit(Comparators.min(last.position(), position), last.timeMicros());
     }
 
     Feed plus(FeedPage page) {
         return new Feed(
                 oldestPosition,
                 ImmutableList.<FeedPage>builder().addAll(pages).add(page).build(),
-                items);
+                items,
+                past);
     }
 
     Feed plus(Item item) {
         return with(items.plus(items.isEmpty() ? 0 : items.lastKey() + 1, item));
+    }
+
+    private static Position after(Commit entry) {
+        return new Position(entry.position().value() + 1);
     }
 }

@@ -1,9 +1,11 @@
 package io.tidewater.table.state;
 
 import com.google.common.collect.Range;
+import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.Truncation;
@@ -58,6 +60,10 @@ public record FeedPage(
         List<Step> read = in.readList(() -> Step.readFrom(in, in::readString));
         in.check(read.size() == steps, "it is another page");
         return read;
+    }
+
+    Commit lastCommit() {
+        return new Commit(new Position(positions.upperEndpoint()), commitMicros.upperEndpoint());
     }
 
     private static Range<Long> span(List<Step> steps, Function<Step, Range<Long>> range) {

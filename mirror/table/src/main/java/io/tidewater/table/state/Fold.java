@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidewater.base.Position;
 import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
+import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
@@ -40,6 +41,7 @@ final class Fold {
     private long nextFileId;
     private Attributes database;
     private TreePMap<Integer, TableState> tables;
+    private VacatedNames vacated;
     private TreePMap<Long, Span> pending;
     private TreePMap<Long, Condemned> condemned;
 
@@ -51,6 +53,7 @@ final class Fold {
         nextFileId = before.nextFileId();
         database = before.database();
         tables = before.tables();
+        vacated = before.vacated();
         pending = before.pending();
         condemned = before.condemned();
     }
@@ -96,9 +99,15 @@ final class Fold {
                 nextFileId,
                 database,
                 tables,
+                vacated,
                 pending,
                 condemned,
                 uses);
+    }
+
+    Map<Integer, TableState> foresee(Iterable<Span> spans) {
+        spans.forEach(this::follow);
+        return tables;
     }
 
     private void take(Change change) {
@@ -213,6 +222,13 @@ final class Fold {
     }
 
     private void apply(Span span) {
+        follow(span);
+        remove(span);
+        applied = span.end();
+    }
+
+    private void follow(Span span) {
+        Map<Integer, TableState> earlier = tables;
         for (SchemaChange change : span.schemaChanges()) {
             if (change instanceof SchemaChange.Define(Position position, TableSchema schema)) {
                 TableState table = tables.get(schema.id());
@@ -232,15 +248,13 @@ final class Fold {
                 count(item.objects(), 1);
             }
         }
-        for (SchemaChange change : span.schemaChanges()) {
-            if (change instanceof SchemaChange.Drop drop && tables.containsKey(drop.tableId())) {
-                count(table(drop.tableId()).objects(), -1);
-                table(drop.tableId()).feed().pages().forEach(this::release);
-                tables = tables.minus(drop.tableId());
-            }
-        }
-        remove(span);
-        applied = span.end();
+        var handovers = new Handovers(span, earlier, tables, vacated);
+        handovers.follow(dropped -> {
+            count(dropped.objects(), -1);
+            dropped.feed().pages().forEach(this::release);
+        });
+        tables = handovers.tables();
+        vacated = handovers.vacated();
     }
 
     private void replaceDeletes(int table, TargetFile file, Deletes deletes, int added) {
@@ -294,16 +308,17 @@ final class Fold {
 
     private void expirePages(TableState table, int expired) {
         List<FeedPage> pages = table.feed().pages();
-        long oldest = table.feed().oldestPosition().value();
+        Commit last = Commit.NONE;
         for (FeedPage page : pages.subList(0, expired)) {
-            oldest = Math.max(oldest, page.positions().upperEndpoint() + 1);
+            last = last.orLater(page.lastCommit());
             count(Stream.of(page.extent().object()), -1);
             release(page);
         }
-        put(table.with(new Feed(
-                new Position(oldest),
-                List.copyOf(pages.subList(expired, pages.size())),
-                table.feed().items())));
+        put(table.with(table.feed()
+                .expired(
+                        last,
+                        List.copyOf(pages.subList(expired, pages.size())),
+                        table.feed().items())));
     }
 
     /** Has the page's objects looked at again, now that it no longer names them. */
@@ -315,13 +330,13 @@ final class Fold {
     private void expireFeed(TableState table, long last) {
         checkState(table.feed().pages().isEmpty(), "The feed of table %s has older pages", table.id());
         Map<Long, Feed.Item> old = table.feed().items().headMap(last, true);
-        long oldest = table.feed().oldestPosition().value();
+        Commit newest = Commit.NONE;
         for (Feed.Item item : old.values()) {
-            oldest = Math.max(oldest, item.step().lastPosition().value() + 1);
+            newest = newest.orLater(item.step().lastCommit());
             count(item.objects(), -1);
         }
         put(table.with(
-                new Feed(new Position(oldest), List.of(), table.feed().items().minusAll(old.keySet()))));
+                table.feed().expired(newest, List.of(), table.feed().items().minusAll(old.keySet()))));
     }
 
     private TableState table(int id) {

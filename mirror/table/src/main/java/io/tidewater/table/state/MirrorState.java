@@ -7,6 +7,7 @@ import io.tidewater.log.LogSlot;
 import io.tidewater.table.schema.Attributes;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -39,6 +40,7 @@ public record MirrorState(
         long nextFileId,
         Attributes database,
         TreePMap<Integer, TableState> tables,
+        VacatedNames vacated,
         TreePMap<Long, Span> pending,
         TreePMap<Long, Condemned> condemned,
         PMap<String, Integer> uses) {
@@ -53,6 +55,7 @@ public record MirrorState(
             1,
             Attributes.NONE,
             TreePMap.empty(),
+            VacatedNames.NONE,
             TreePMap.empty(),
             TreePMap.empty(),
             HashTreePMap.empty());
@@ -103,5 +106,10 @@ public record MirrorState(
     /** The state after the next entry. Throws {@link IllegalStateException} if a change does not fit this one. */
     public MirrorState next(Epoch writerEpoch, VersionEntry entry) {
         return new Fold(this, entry).result(writerEpoch);
+    }
+
+    /** The tables' schemas and feeds, but not their files, as they will be once these spans are applied. */
+    public Map<Integer, TableState> tablesAfter(Iterable<Span> spans) {
+        return new Fold(this, new VersionEntry(committer, clockMillis, checkpoint, applied, List.of())).foresee(spans);
     }
 }

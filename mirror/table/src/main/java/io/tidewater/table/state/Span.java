@@ -1,5 +1,6 @@
 package io.tidewater.table.state;
 
+import com.google.common.collect.Lists;
 import io.tidewater.log.Entry;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.codec.ByteInput;
@@ -9,6 +10,7 @@ import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -35,6 +37,11 @@ public record Span(LogSlot firstBatch, Progress end, List<SchemaChange> schemaCh
 
     public Stream<Segment> segments() {
         return tables.stream().flatMap(table -> table.segments().stream());
+    }
+
+    public List<Step> steps(int tableId) {
+        int index = Collections.binarySearch(Lists.transform(tables, TableSteps::tableId), tableId);
+        return index < 0 ? List.of() : tables.get(index).steps();
     }
 
     public long rows() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Position;
 import io.tidewater.table.schema.TableSchema;
-import java.util.List;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
@@ -26,13 +25,7 @@ public record TableState(
         TreePMap<Long, TableIndex> indexes) {
     static TableState created(TableSchema schema, Position position) {
         return new TableState(
-                schema,
-                false,
-                TreePMap.empty(),
-                0,
-                new Feed(position, List.of(), TreePMap.empty()),
-                TreePMap.empty(),
-                TreePMap.empty());
+                schema, false, TreePMap.empty(), 0, Feed.startingAt(position), TreePMap.empty(), TreePMap.empty());
     }
 
     public int id() {

@@ -289,8 +289,11 @@ class RareFormsIT {
         awaitReadable("spelled");
 
         onBoth("SET TimeZone = 'UTC'");
-        assertThat(rows(live, "SELECT a, b, c, d, e, f FROM \"spelled$changes\" WHERE _op = 'insert'"))
-                .isEqualTo(rows(source, "SELECT a, b, c, d, NULL, NULL FROM spelled"));
+        String inserted = "SELECT %s FROM \"spelled$changes\" WHERE _op = 'insert'";
+        assertThat(rows(live, inserted.formatted("a, b, c, d")))
+                .isEqualTo(rows(source, "SELECT a, b, c, d FROM spelled"));
+        assertThat(rowsOrState(inserted.formatted("e"))).containsExactly("22000");
+        assertThat(rowsOrState(inserted.formatted("f"))).containsExactly("22000");
     }
 
     @Test
@@ -337,8 +340,8 @@ class RareFormsIT {
         Map<String, List<String>> right = new HashMap<>();
         for (int i = 0; i < all.size(); i++) {
             awaitReadable("cast" + i);
-            shown.put(all.get(i), rows(live, "SELECT c FROM \"cast%d$changes\" WHERE _op = 'insert'".formatted(i)));
-            right.put(all.get(i), rows(source, "SELECT %s FROM cast%d".formatted(i < known.size() ? "c" : "NULL", i)));
+            shown.put(all.get(i), rowsOrState("SELECT c FROM \"cast%d$changes\" WHERE _op = 'insert'".formatted(i)));
+            right.put(all.get(i), i < known.size() ? rows(source, "SELECT c FROM cast" + i) : List.of("22000"));
         }
         assertThat(shown).containsExactlyInAnyOrderEntriesOf(right);
     }
@@ -447,14 +450,14 @@ class RareFormsIT {
     }
 
     @Test
-    @KnownBug(value = "A USING may call anything, so it is not applied", failsWith = "the old entry's value")
-    void oldEntriesOfTheFeedKeepAValueInAnUnrelatedType() throws SQLException {
+    void anOldEntryOfTheFeedFailsIfAnUnrelatedTypeLacksItsValue() throws SQLException {
         change("CREATE TABLE unrelated (id int PRIMARY KEY, n text); INSERT INTO unrelated VALUES (1, 'abc')");
         change("ALTER TABLE unrelated ALTER n TYPE int USING length(n)");
         awaitReadable("unrelated");
 
-        assertThat(rows(live, "SELECT n FROM \"unrelated$changes\" WHERE _op = 'insert'"))
-                .as("the old entry's value")
+        assertThat(rowsOrState("SELECT n FROM \"unrelated$changes\" WHERE _op = 'insert'"))
+                .containsExactly("22000");
+        assertThat(rows(live, "SELECT n FROM \"unrelated$changes\" WHERE _op = 'update'"))
                 .isEqualTo(rows(source, "SELECT n FROM unrelated"));
     }
 
@@ -910,6 +913,14 @@ class RareFormsIT {
     private void change(String sql) throws SQLException {
         update(source, sql);
         cluster.awaitPostgres();
+    }
+
+    private List<String> rowsOrState(String query) {
+        try {
+            return rows(live, query);
+        } catch (SQLException e) {
+            return List.of(e.getSQLState());
+        }
     }
 
     private void awaitReadable(String table) {

@@ -1,0 +1,133 @@
+package io.tidewater.postgres.schema;
+
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Conversion;
+import io.tidewater.table.schema.FormerColumn;
+import io.tidewater.table.schema.FormerLabels;
+import io.tidewater.table.schema.PgTypes;
+import io.tidewater.table.schema.Predecessor;
+import io.tidewater.table.schema.TableSchema;
+import java.time.ZoneId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Pairs each new copy with the table whose feed it goes on with, and their columns with each other. */
+final class Successions {
+    /**
+     * @param sameHistory whether a column's number still means the same column. After a restore only its name does.
+     * @param zones by a column's name, the time zone that its change of type went by
+     */
+    record Earlier(MirroredTable table, boolean sameHistory, Function<String, Optional<ZoneId>> zones) {
+        Earlier(MirroredTable table, boolean sameHistory) {
+            this(table, sameHistory, _ -> Optional.empty());
+        }
+
+        /** The new copy, which knows the labels that old entries show. */
+        MirroredTable keepingLabels(MirroredTable now) {
+            return now.withColumns(now.source().columns().stream()
+                    .map(source -> {
+                        Column column = now.columnOf(source);
+                        return find(column)
+                                .filter(_ -> table.source()
+                                        .column(source.number())
+                                        .filter(old -> old.type() == source.type())
+                                        .isPresent())
+                                .map(old -> new Column(
+                                        column.id(),
+                                        column.name(),
+                                        column.type(),
+                                        column.nullable(),
+                                        column.initialDefault(),
+                                        FormerLabels.listedIn(
+                                                column.attributes(),
+                                                old,
+                                                EnumLabels.renames(source, table.source(), now.source()))))
+                                .orElse(column);
+                    })
+                    .toList());
+        }
+
+        Predecessor of(MirroredTable now) {
+            Map<Integer, Column> columns = new TreeMap<>();
+            for (SourceColumn source : now.source().columns()) {
+                Column column = now.columnOf(source);
+                find(column)
+                        .map(old -> old.type().equals(column.type()) || SchemaPlanner.widens(old.type(), column.type())
+                                ? old
+                                : converted(table, old, source, column, zones.apply(source.name()))
+                                        .succeededAs(Predecessor.unstoredId(column)))
+                        .or(() -> Optional.of(Predecessor.unknown(column))
+                                .filter(_ -> source.number() <= table.source().lastColumnNumber()))
+                        .ifPresent(old -> columns.put(column.id(), old));
+            }
+            if (table.schema().hasRowId() && now.schema().hasRowId()) {
+                columns.put(TableSchema.ROW_ID.id(), TableSchema.ROW_ID);
+            }
+            return new Predecessor(columns, table.schema().keyColumnIds());
+        }
+
+        private Optional<Column> find(Column column) {
+            return table.schema().sourceColumns().stream()
+                    .filter(old -> sameHistory
+                            ? Column.place(old.id()) == column.id()
+                            : old.name().equals(column.name()))
+                    .findFirst();
+        }
+    }
+
+    /** During a new copy of everything, the tables that have no successor yet. */
+    private final Map<Integer, Earlier> byFirstId = new HashMap<>();
+
+    private final Map<String, Earlier> byName = new HashMap<>();
+
+    /** The values of {@code old}, a column of {@code table}, as those of its successor. */
+    static FormerColumn converted(
+            MirroredTable table, Column old, SourceColumn source, Column successor, Optional<ZoneId> zone) {
+        DataType from = old.type().kind() == ColumnType.Kind.OTHER
+                ? table.source()
+                        .column(Column.place(old.id()))
+                        .map(Successions::withCodec)
+                        .orElse(DataType.of(PgType.TEXT))
+                : PgTypes.of(old.type());
+        return new FormerColumn(old, new Conversion(from, withCodec(source), zone), successor);
+    }
+
+    private static DataType withCodec(SourceColumn column) {
+        return column.dataType().base() == PgType.UNKNOWN ? DataType.of(PgType.TEXT) : column.dataType();
+    }
+
+    void await(Collection<MirroredTable> dropped, boolean sameHistory) {
+        for (MirroredTable table : dropped) {
+            byFirstId.put(Grants.firstId(table.schema()), new Earlier(table, sameHistory));
+            // Its namesake may be open to more readers.
+            if (Grants.restriction(table.schema()).isEmpty()) {
+                byName.put(table.source().toString(), new Earlier(table, false));
+            }
+        }
+    }
+
+    /** The same table, or else the one that had its name, as before a dump was restored. */
+    Optional<Earlier> claim(SourceTable source, Optional<Integer> firstId) {
+        Optional<Earlier> found =
+                firstId.map(byFirstId::get).or(() -> Optional.ofNullable(byName.get(source.toString())));
+        found.map(Earlier::table).ifPresent(table -> {
+            byFirstId.remove(Grants.firstId(table.schema()));
+            byName.remove(table.source().toString());
+        });
+        return found;
+    }
+
+    /** A feed passes on only within the commit that drops its table. */
+    void forget() {
+        byFirstId.clear();
+        byName.clear();
+    }
+}

@@ -1,0 +1,149 @@
+package io.tidewater.scan.snapshot;
+
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.column.Selection;
+import io.tidewater.scan.column.Verdict;
+import io.tidewater.scan.split.Part;
+import io.tidewater.scan.split.Predicate;
+import io.tidewater.scan.split.SplitPlanner;
+import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.Group;
+import io.tidewater.scan.view.TableView;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.FormerColumn;
+import io.tidewater.table.schema.SkippedPositions;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Exactness;
+import io.tidewater.table.state.Feed;
+import io.tidewater.table.vector.LongVector;
+import java.util.Arrays;
+import java.util.List;
+
+/** Fails the reads of a feed that would show a gap in place of an entry, or a null in place of a value. */
+final class FeedChecks {
+    private static final long OPEN = Long.MIN_VALUE;
+
+    private FeedChecks() {}
+
+    /** A read that says where it begins needs every entry from there on. One that does not gets what is kept. */
+    static void requireNothingMissed(TableSchema table, Feed feed, SkippedPositions skipped, Filter filter) {
+        long position = startsAfter(filter, ChangeColumns.POSITION);
+        Commit missing = feed.past().lastMissing();
+        // Formats before 4 kept no time for it.
+        long time = missing.timeMicros() == 0 ? OPEN : startsAfter(filter, ChangeColumns.COMMIT_TIME);
+        if (!missing.equals(Commit.NONE)
+                && (position != OPEN || time != OPEN)
+                && position < missing.position().value()
+                && time < missing.timeMicros()) {
+            throw new ReadException(
+                    ReadException.Reason.MISSED,
+                    "the feed of \"%s\" no longer has all entries that this read asks for: it is complete from position %d. Read the table again, and go on from that read's position"
+                            .formatted(table.name(), feed.completeFrom().value()));
+        }
+        if (skipped.contains(position)) {
+            throw new ReadException(
+                    ReadException.Reason.MISSED,
+                    "position %d is not in the history of \"%s\": it may have been lost in a restore. Read the table again, and go on from that read's position"
+                            .formatted(position, table.name()));
+        }
+    }
+
+    /** The greatest value below all that pass, or {@link #OPEN}. */
+    private static long startsAfter(Filter filter, Column column) {
+        return switch (filter) {
+            case Filter.And(List<Filter> terms) ->
+                terms.stream()
+                        .mapToLong(term -> startsAfter(term, column))
+                        .max()
+                        .orElse(OPEN);
+            case Filter.Or(List<Filter> terms) ->
+                terms.stream()
+                        .mapToLong(term -> startsAfter(term, column))
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+            case Filter.Range(int id, Filter.Bound lower, var _)
+            when id == column.id() && lower != null ->
+                lower.inclusive() ? before(lower.value()) : ((Value.OfLong) lower.value()).number();
+            case Filter.In(int id, List<Value> values)
+            when id == column.id() ->
+                values.stream().mapToLong(FeedChecks::before).min().orElse(Long.MAX_VALUE);
+            case Filter.OnColumn _ -> OPEN;
+        };
+    }
+
+    private static long before(Value value) {
+        return Math.max(((Value.OfLong) value).number(), OPEN + 1) - 1;
+    }
+
+    /** Reads the request's columns in the files from before a change of type or a new copy. */
+    static void requireExact(
+            TableParts parts, Feed feed, ScanRequest request, TableView view, Cancellation cancellation) {
+        TableSchema table = parts.table().schema();
+        List<Column> used = table.columns().stream()
+                .filter(column -> request.uses(column.id()))
+                .filter(column -> !feed.past().inherited().isEmpty()
+                        || FormerColumn.of(column).isPresent())
+                .toList();
+        if (used.isEmpty()) {
+            return;
+        }
+        Predicate filter = SplitPlanner.filterOf(parts.table(), request);
+        Predicate sure = leavingOut(filter, table.columns());
+        for (Part part : parts.matching(rows -> sure.verdict(rows) != Verdict.NONE)) {
+            if (part instanceof Part.Feed(Segment segment, var _, var descent)) {
+                var exactness = new Exactness(table, descent, segment.file());
+                List<Column> doubted =
+                        used.stream().filter(exactness::isInDoubt).toList();
+                Predicate others = leavingOut(filter, doubted);
+                if (!doubted.isEmpty() && others.verdict(part) != Verdict.NONE) {
+                    for (Group group : view.groups(part)) {
+                        cancellation.check();
+                        requireExact(exactness, group, others, doubted);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void requireExact(Exactness exactness, Group group, Predicate filter, List<Column> doubted) {
+        if (filter.verdict(group) == Verdict.NONE) {
+            return;
+        }
+        Selection selection = Selection.all(group.rows());
+        filter.retain(group, selection);
+        int[] rows = selection.rows();
+        group.readAhead(doubted);
+        for (Column column : doubted) {
+            for (Exactness.Flaw flaw : exactness.flaws(column, group::stored)) {
+                Arrays.stream(rows).filter(flaw.rows()).findFirst().ifPresent(row -> {
+                    var position =
+                            (LongVector) group.column(ChangeColumns.POSITION).vector();
+                    throw new ReadException(
+                            ReadException.Reason.INEXACT,
+                            "an entry at position %d of the feed of \"%s\" %s. Leave that out, or read the table again and go on from that read's position"
+                                    .formatted(
+                                            position.get(row), exactness.table().name(), flaw.reason()));
+                });
+            }
+        }
+    }
+
+    /** Passes at least the rows that the filter would pass if these columns had their true values. */
+    private static Predicate leavingOut(Predicate filter, List<Column> columns) {
+        return switch (filter) {
+            case Predicate.All(List<Predicate> terms) ->
+                Predicate.All.of(terms.stream().map(term -> leavingOut(term, columns)));
+            case Predicate.Any(List<Predicate> terms) ->
+                new Predicate.Any(
+                        terms.stream().map(term -> leavingOut(term, columns)).toList());
+            case Predicate.OnColumn term -> columns.contains(term.column()) ? new Predicate.All(List.of()) : term;
+        };
+    }
+}

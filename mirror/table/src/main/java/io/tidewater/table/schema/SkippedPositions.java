@@ -1,0 +1,69 @@
+package io.tidewater.table.schema;
+
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The positions that capture has left out, because a history that was lost in a restore may have used them.
+ *
+ * @param shift what a position is more than its place in PostgreSQL's log, since the last skip
+ * @param skips oldest first. The feed goes on across each without a truncation.
+ */
+public record SkippedPositions(long shift, List<Skip> skips) {
+    public static final String TOPIC = "positions";
+
+    /** A shift starts from here, so that no shifted position can be taken for a place in the log. */
+    public static final long LEAST_SHIFT = 1L << 51;
+
+    private static final int MAX_SKIPS = 64;
+
+    /** The positions between these two, and the last. */
+    public record Skip(long after, long through) {
+        @Override
+        public String toString() {
+            return after + "-" + through;
+        }
+    }
+
+    public static SkippedPositions of(Attributes database) {
+        return new SkippedPositions(
+                database.get(TOPIC + ".shift").map(Long::valueOf).orElse(0L),
+                database.get(TOPIC + ".skipped").stream()
+                        .flatMap(Splitter.on(',').omitEmptyStrings()::splitToStream)
+                        .map(Splitter.on('-')::splitToList)
+                        .map(ends -> new Skip(Long.parseLong(ends.getFirst()), Long.parseLong(ends.getLast())))
+                        .toList());
+    }
+
+    public boolean contains(long position) {
+        return skips.stream().anyMatch(skip -> skip.after < position && position <= skip.through);
+    }
+
+    /** Whether the number can only be a place in the log, as positions were before the first skip. */
+    public boolean isUnshifted(long position) {
+        return shift >= LEAST_SHIFT && position < LEAST_SHIFT;
+    }
+
+    /** Too many are shortened by joining the oldest two. */
+    public SkippedPositions plus(Skip skip) {
+        List<Skip> all = new ArrayList<>(skips);
+        all.add(skip);
+        if (all.size() > MAX_SKIPS) {
+            Skip oldest = all.removeFirst();
+            all.set(0, new Skip(oldest.after, all.getFirst().through));
+        }
+        return new SkippedPositions(shift, List.copyOf(all));
+    }
+
+    public String listed() {
+        return skips.stream().map(Skip::toString).collect(Collectors.joining(","));
+    }
+
+    /** Those of the {@link #TOPIC}. */
+    public Attributes attributes() {
+        return shift == 0 ? Attributes.NONE : Attributes.of(Map.of("shift", Long.toString(shift), "skipped", listed()));
+    }
+}

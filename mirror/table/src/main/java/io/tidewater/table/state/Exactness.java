@@ -1,0 +1,76 @@
+package io.tidewater.table.state;
+
+import com.google.common.collect.ImmutableList;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.FileIndex;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Predecessor;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.Mask;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Finds the entries of one of a feed's files that the table's present columns cannot show. They would read as null. */
+public record Exactness(TableSchema table, Descent descent, DataFile file) {
+    /**
+     * @param rows tests those of the row group
+     * @param reason follows the words "an entry"
+     */
+    public record Flaw(IntPredicate rows, String reason) {}
+
+    /** Whether the column may have a flaw, which only reading it can tell. */
+    public boolean isInDoubt(Column column) {
+        Column resolved = descent.resolve(column);
+        return !ChangeColumns.ALL.contains(column)
+                && (Predecessor.isUnknown(resolved)
+                        || file.asStored(resolved).id() != resolved.id()
+                        || !descent.keepsKey(table));
+    }
+
+    /** @param group reads one row group's columns, as the file is to be asked for them */
+    public List<Flaw> flaws(Column column, Function<Column, ColumnVector> group) {
+        Column resolved = descent.resolve(column);
+        Column stored = file.asStored(resolved);
+        var operations = (BytesVector) group.apply(ChangeColumns.OPERATION);
+        IntPredicate isDelete = row -> ChangeColumns.operation(operations, row) == Operation.DELETE;
+        var flaws = ImmutableList.<Flaw>builder();
+        if (!descent.keepsKey(table)) {
+            flaws.add(new Flaw(isDelete, "deletes a row by a key that the table no longer has"));
+        }
+        if (Predecessor.isUnknown(resolved)) {
+            flaws.add(new Flaw(
+                    isDelete.negate(), "is from when column \"%s\" was not mirrored".formatted(column.name())));
+        } else if (stored.id() != resolved.id()) {
+            ColumnVector had = group.apply(stored);
+            ColumnVector shown = group.apply(resolved);
+            flaws.add(new Flaw(
+                    row -> shown.isNull(row) && !had.isNull(row),
+                    "has a value in column \"%s\" that the column's new type cannot hold exactly"
+                            .formatted(column.name())));
+        }
+        return flaws.build();
+    }
+
+    /** The reason why one of the file's visible rows cannot be shown, if one cannot. It reads only the columns in doubt. */
+    public Optional<String> firstFlaw(ByteSource source, Mask hidden) {
+        List<Column> doubted = table.columns().stream().filter(this::isInDoubt).toList();
+        return doubted.isEmpty()
+                ? Optional.empty()
+                : FileIndex.read(file, source).rowGroups().stream()
+                        .flatMap(group -> doubted.stream()
+                                .flatMap(column -> flaws(column, wanted -> group.read(source, wanted)).stream())
+                                .filter(flaw -> IntStream.range(0, group.rows())
+                                        .anyMatch(row -> !hidden.hides(group.firstRow() + row)
+                                                && flaw.rows().test(row))))
+                        .map(Flaw::reason)
+                        .findFirst();
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidewater.table.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.schema.Predecessor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/**
+ * What a feed has lost, and what it has taken over from earlier copies of its table.
+ *
+ * @param lastMissing the newest entry that a reader of the table's name could have been given, and that the feed lacks
+ * @param inherited for the feed's first steps, oldest first
+ */
+public record FeedPast(Commit lastMissing, List<Inherited> inherited) {
+    public static final FeedPast NONE = new FeedPast(Commit.NONE, List.of());
+
+    /** So many steps were written by one earlier copy. */
+    public record Inherited(long steps, Predecessor writer) {}
+
+    public long inheritedSteps() {
+        return inherited.stream().mapToLong(Inherited::steps).sum();
+    }
+
+    /** By a step's place in the feed, from 0. */
+    public LongFunction<Descent> descents() {
+        NavigableMap<Long, Descent> byFirstStep = new TreeMap<>();
+        List<Predecessor> writers = Lists.transform(inherited, Inherited::writer);
+        long first = 0;
+        for (int i = 0; i < inherited.size(); i++) {
+            byFirstStep.put(first, new Descent(writers.subList(i, writers.size())));
+            first += inherited.get(i).steps();
+        }
+        byFirstStep.put(first, Descent.NONE);
+        return step -> requireNonNull(byFirstStep.floorEntry(step)).getValue();
+    }
+
+    FeedPast missing(Commit entry) {
+        return new FeedPast(lastMissing.orLater(entry), inherited);
+    }
+
+    /** Once a feed of so many steps has gone to a new copy. */
+    FeedPast handedOn(long steps, Predecessor writer) {
+        return steps == 0
+                ? this
+                : new FeedPast(
+                        lastMissing,
+                        ImmutableList.<Inherited>builder()
+                                .addAll(inherited)
+                                .add(new Inherited(steps - inheritedSteps(), writer))
+                                .build());
+    }
+
+    FeedPast withoutFirst(long steps) {
+        List<Inherited> kept = new ArrayList<>();
+        long left = steps;
+        for (Inherited copy : inherited) {
+            if (!kept.isEmpty() || copy.steps() > left) {
+                kept.add(new Inherited(copy.steps() - left, copy.writer()));
+            }
+            left = Math.max(0, left - copy.steps());
+        }
+        return new FeedPast(lastMissing, List.copyOf(kept));
+    }
+
+    void writeTo(ByteOutput out) {
+        lastMissing.writeTo(out);
+        out.writeList(inherited, copy -> {
+            out.writeVarLong(copy.steps());
+            copy.writer().writeTo(out);
+        });
+    }
+
+    static FeedPast readFrom(ByteInput in) {
+        return new FeedPast(
+                Commit.readFrom(in), in.readList(() -> new Inherited(in.readVarLong(), Predecessor.readFrom(in))));
+    }
+}

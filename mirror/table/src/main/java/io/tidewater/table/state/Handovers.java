@@ -1,0 +1,122 @@
+package io.tidewater.table.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.base.Position;
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.metalog.Step;
+import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.pcollections.TreePMap;
+
+/** Follows the tables of one span as they take names, give them up, and pass their feeds to new copies. */
+final class Handovers {
+    private final Span span;
+    private final Map<Integer, TableState> before;
+    private final Map<Integer, SchemaChange.Succession> byPredecessor = new HashMap<>();
+    private final Map<Integer, TableSchema> named = new HashMap<>();
+    private TreePMap<Integer, TableState> tables;
+    private VacatedNames vacated;
+
+    /** @param tables with the span's definitions and steps, and still with those that it drops */
+    Handovers(Span span, Map<Integer, TableState> before, TreePMap<Integer, TableState> tables, VacatedNames vacated) {
+        this.span = span;
+        this.before = before;
+        this.tables = tables;
+        this.vacated = vacated;
+        for (SchemaChange change : span.schemaChanges()) {
+            if (change instanceof SchemaChange.Succession succession) {
+                byPredecessor.put(succession.predecessorId(), succession);
+            }
+        }
+    }
+
+    TreePMap<Integer, TableState> tables() {
+        return tables;
+    }
+
+    VacatedNames vacated() {
+        return vacated;
+    }
+
+    /** @param discard takes each dropped table, less what it has passed on */
+    void follow(Consumer<TableState> discard) {
+        for (SchemaChange change : span.schemaChanges()) {
+            if (change instanceof SchemaChange.Define(Position position, TableSchema schema)) {
+                define(schema, position);
+            } else if (change instanceof SchemaChange.Drop(Position position, int id) && tables.containsKey(id)) {
+                discard.accept(drop(table(id), position));
+            }
+        }
+    }
+
+    private void define(TableSchema schema, Position position) {
+        boolean existed = named.containsKey(schema.id()) || before.containsKey(schema.id());
+        if (!existed || !lastName(schema.id()).hasNameOf(schema)) {
+            if (existed) {
+                leave(schema.id(), position);
+            }
+            take(schema, position);
+        }
+        named.put(schema.id(), schema);
+    }
+
+    private TableState drop(TableState table, Position position) {
+        leave(table.id(), position);
+        tables = tables.minus(table.id());
+        SchemaChange.Succession succession = byPredecessor.get(table.id());
+        if (succession == null) {
+            return table;
+        }
+        TableState heir = table(succession.tableId());
+        tables = tables.plus(heir.id(), heir.with(table.feed().continuedBy(heir.feed(), succession.predecessor())));
+        return table.with(Feed.startingAt(position));
+    }
+
+    private void leave(int id, Position position) {
+        vacated = vacated.plus(
+                lastName(id), new VacatedNames.Vacancy(id, table(id).feed().lastEntryThrough(position)));
+    }
+
+    /** A reader who has all entries of the name's last table can go on only if a truncation voids that table's rows. */
+    private void take(TableSchema schema, Position position) {
+        int id = schema.id();
+        vacated.find(schema)
+                .filter(last -> lastCopy(last.tableId()) != lastCopy(id))
+                .ifPresent(last -> {
+                    Commit missing = isTruncated(id, position)
+                            ? last.lastEntry()
+                            : new Commit(position, span.end().head().commitTimeMicros());
+                    tables = tables.plus(id, table(id).with(table(id).feed().missing(missing)));
+                });
+        vacated = vacated.minus(schema);
+    }
+
+    private boolean isTruncated(int id, Position position) {
+        SchemaChange.Succession next = byPredecessor.get(id);
+        List<Step> steps = span.steps(id);
+        return steps.stream()
+                        .anyMatch(step -> step instanceof Truncation
+                                && step.lastPosition().equals(position))
+                || (next != null && isTruncated(next.tableId(), position));
+    }
+
+    private int lastCopy(int id) {
+        SchemaChange.Succession next = byPredecessor.get(id);
+        return next == null ? id : lastCopy(next.tableId());
+    }
+
+    private TableSchema lastName(int id) {
+        TableSchema defined = named.get(id);
+        return defined != null ? defined : requireNonNull(before.get(id)).schema();
+    }
+
+    private TableState table(int id) {
+        return requireNonNull(tables.get(id));
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.table.state;
+
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.schema.TableSchema;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import org.pcollections.TreePMap;
+
+/** The names that tables have given up. A feed is read by name, so the next table to take one inherits its readers. */
+public record VacatedNames(TreePMap<String, Vacancy> byName) {
+    public static final VacatedNames NONE = new VacatedNames(TreePMap.empty());
+
+    /** Past so many, the half with the oldest entries is forgotten. */
+    private static final int MAX_NAMES = 10_000;
+
+    /** @param lastEntry the newest that the table's feed had under the name */
+    public record Vacancy(int tableId, Commit lastEntry) {}
+
+    public VacatedNames plus(TableSchema name, Vacancy vacancy) {
+        TreePMap<String, Vacancy> kept = byName.size() < MAX_NAMES
+                ? byName
+                : byName.minusAll(byName.entrySet().stream()
+                        .sorted(Comparator.comparingLong(
+                                it -> it.getValue().lastEntry().position().value()))
+                        .limit(MAX_NAMES / 2)
+                        .map(Map.Entry::getKey)
+                        .toList());
+        return new VacatedNames(kept.plus(key(name), vacancy));
+    }
+
+    Optional<Vacancy> find(TableSchema name) {
+        return Optional.ofNullable(byName.get(key(name)));
+    }
+
+    VacatedNames minus(TableSchema name) {
+        return new VacatedNames(byName.minus(key(name)));
+    }
+
+    private static String key(TableSchema table) {
+        return table.namespace() + '\0' + table.name();
+    }
+
+    void writeTo(ByteOutput out) {
+        out.writeList(byName.entrySet(), name -> {
+            out.writeString(name.getKey());
+            out.writeVarLong(name.getValue().tableId());
+            name.getValue().lastEntry().writeTo(out);
+        });
+    }
+
+    static VacatedNames readFrom(ByteInput in) {
+        return new VacatedNames(TreePMap.from(ImmutableMap.copyOf(
+                in.readList(() -> Map.entry(in.readString(), new Vacancy(in.readVarInt(), Commit.readFrom(in)))))));
+    }
+}

@@ -1,0 +1,213 @@
+package io.tidewater.cluster.postgres;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A feed keeps its entries through new copies, and says so where it cannot. */
+class FeedHistoryIT {
+    private static final String MISSED = "72000";
+    private static final String INEXACT = "22000";
+
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(18);
+        postgres.client(
+                "psql",
+                "-X",
+                "-c",
+                "CREATE TABLE vault (id int, pin text); INSERT INTO vault VALUES (1, 'secret')",
+                postgres.url("postgres"));
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster.awaitPostgres();
+    }
+
+    @AfterAll
+    static void down() throws IOException {
+        try (TestPostgres _ = postgres) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void entriesOutlastCopiesAndTypesWhetherOrNotTheyAreApplied() throws SQLException {
+        change("CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE bag (id int, n text, at timestamp, m mood)");
+        cluster.run("pause apply").succeeded();
+        change(
+                "INSERT INTO bag VALUES (1, '7', '2026-07-01', 'sad'), (2, NULL, NULL, 'glad'); DELETE FROM bag WHERE id = 1",
+                "ALTER TABLE bag RENAME n TO amount",
+                "ALTER TABLE bag ALTER amount TYPE int USING amount::int, ALTER id TYPE bigint",
+                "SET TimeZone = 'Asia/Tokyo'; ALTER TABLE bag ALTER at TYPE timestamptz",
+                "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+                "ALTER TABLE bag ALTER amount TYPE numeric(6,2), ADD note text");
+        String first = """
+                SELECT concat_ws(' ', _op, id, amount, at AT TIME ZONE 'UTC', m, note) FROM "bag$changes"
+                WHERE _position > 0 ORDER BY _position, _sequence LIMIT 4""";
+        List<String> entries = List.of("insert 1 7.00 2026-06-30 15:00:00 sad", "insert 2 glad", "delete", "truncate");
+        assertThat(read("live", first)).isEqualTo(entries);
+
+        cluster.run("resume apply").succeeded();
+        cluster.awaitPostgres();
+
+        assertThat(read("applied", first)).isEqualTo(entries);
+        assertThat(read("live", "SELECT id FROM \"bag$changes\" WHERE amount > 6.5 AND m < 'glad'"))
+                .containsExactly("1");
+        assertThat(iceberg("bag", "print(feed.scan('amount > 6', ('id', 'm')).to_arrow().to_pylist())"))
+                .isEqualTo("[{'id': 1, 'm': 'sad'}]");
+    }
+
+    @Test
+    void aValueWithoutAnEqualFailsOnlyTheReadsThatNeedIt() throws SQLException {
+        change(
+                "CREATE TABLE codes (id int PRIMARY KEY, c text)",
+                "INSERT INTO codes VALUES (1, 'abc'); DELETE FROM codes");
+        long last = position();
+        change("INSERT INTO codes VALUES (2, '12'); ALTER TABLE codes ALTER c TYPE int USING c::int");
+        long retyped = position();
+        change("ALTER TABLE codes ALTER id TYPE text");
+        cluster.awaitPostgres();
+
+        String feed = " FROM \"codes$changes\" WHERE _op = 'insert' ";
+        assertThat(read("live", "SELECT c" + feed)).containsExactly(INEXACT);
+        assertThat(read("live", "SELECT id" + feed + "AND c > 5")).containsExactly(INEXACT);
+        assertThat(read("live", "SELECT id" + feed + "ORDER BY _position")).containsExactly("1", "2", "2");
+        assertThat(read("live", "SELECT c" + feed + "AND _position > " + last)).containsExactly("12", "12");
+        assertThat(iceberg("codes", """
+                print(feed.scan("_position > %d and _op = 'insert'", ("c",)).to_arrow().to_pylist())
+                try: feed.scan().to_arrow()
+                except Exception: print("refused")""".formatted(retyped))).isEqualTo("[{'c': 12}]\nrefused");
+    }
+
+    @Test
+    void aDeleteByAKeyThatIsGoneFails() throws SQLException {
+        change("CREATE TABLE loose (id int)", "INSERT INTO loose VALUES (1), (2)", "DELETE FROM loose WHERE id = 1");
+        long last = position();
+        change("ALTER TABLE loose ADD PRIMARY KEY (id)");
+
+        assertThat(after("loose", 0)).containsExactly(INEXACT);
+        assertThat(after("loose", last)).containsExactly("truncate", "insert 2");
+    }
+
+    @Test
+    void onlyAReaderWhoMissedEntriesOfANamesakeIsStopped() throws SQLException {
+        change(
+                "CREATE TABLE twin (id int PRIMARY KEY); CREATE TABLE spare (id int PRIMARY KEY); INSERT INTO spare VALUES (9)");
+        for (String replacement : List.of(
+                "DROP TABLE twin; CREATE TABLE twin (id int PRIMARY KEY); INSERT INTO twin VALUES (9)",
+                "ALTER TABLE twin RENAME TO old; ALTER TABLE spare RENAME TO twin")) {
+            long behind = position();
+            change("INSERT INTO twin VALUES (1)");
+            long current = position();
+            change(replacement);
+
+            assertThat(after("twin", behind)).as(replacement).containsExactly(MISSED);
+            assertThat(after("twin", current)).as(replacement).containsExactly("truncate", "insert 9");
+            cluster.awaitPostgres();
+            assertThat(after("twin", behind)).as("applied: " + replacement).containsExactly(MISSED);
+            assertThat(after("twin", current)).as("applied: " + replacement).containsExactly("truncate", "insert 9");
+        }
+    }
+
+    @Test
+    void anExcludedColumnDoesNotComeBackWithKeptEntries() throws SQLException {
+        cluster.run(
+                        "up",
+                        "--set",
+                        "source.exclude_columns=vault.pin",
+                        "--set",
+                        "source.allow_tables=*",
+                        "--set",
+                        "source.allow_columns=*")
+                .succeeded();
+        change("ALTER TABLE vault RENAME pin TO code; ALTER TABLE vault ALTER id TYPE text");
+        cluster.awaitPostgres();
+
+        assertThat(read("live", "SELECT f::text FROM \"vault$changes\" f"))
+                .hasSizeGreaterThan(2)
+                .noneMatch(entry -> entry.contains("secret"));
+        assertThat(iceberg("vault", """
+                files = [feed.io.new_input(task.file.file_path).open().read() for task in feed.scan().plan_files()]
+                print(len(files) > 2, any(b"secret" in file for file in files))""")).isEqualTo("True False");
+    }
+
+    private static List<String> after(String table, long position) throws SQLException {
+        return read(
+                "live",
+                "SELECT concat_ws(' ', _op, id) FROM \"%s$changes\" WHERE _position > %d ORDER BY _position, _sequence"
+                        .formatted(table, position));
+    }
+
+    /** The rows, or the error's code. */
+    private static List<String> read(String database, String query) throws SQLException {
+        try (Connection mirror = cluster.mirror(database)) {
+            try {
+                return rows(mirror, query);
+            } catch (SQLException e) {
+                return List.of(e.getSQLState());
+            }
+        }
+    }
+
+    private static long position() throws SQLException {
+        return Long.parseLong(read("live", "SELECT tidewater_position()").getFirst());
+    }
+
+    /** Returns once {@code live} has all of them, and every copy that they cause. */
+    private static void change(String... transactions) throws SQLException {
+        for (String transaction : transactions) {
+            try (Connection source = cluster.source();
+                    Connection live = cluster.mirror("live")) {
+                update(source, transaction);
+                update(
+                        live,
+                        "SET tidewater.min_position = "
+                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0' + 1")
+                                        .getFirst());
+                List<String> tables = rows(live, "SELECT name FROM tidewater.tables");
+                Eventually.until(
+                        "every table can be read", () -> tables.stream().allMatch(table -> isReadable(live, table)));
+            }
+        }
+    }
+
+    private static boolean isReadable(Connection live, String table) {
+        try {
+            rows(live, "TABLE " + table);
+            return true;
+        } catch (SQLException _) {
+            return false;
+        }
+    }
+
+    private static String iceberg(String table, String script) {
+        return cluster.client(TestCluster.ROOT.resolve(".tools/lake/bin/python").toString(), "-c", """
+                import os
+                from pyiceberg.catalog.rest import RestCatalog
+                catalog = RestCatalog("m", uri=os.environ["TIDEWATER_CATALOG_URI"], token=os.environ["TIDEWATER_CATALOG_TOKEN"])
+                feed = catalog.load_table(("public", "%s$changes"))
+                %s""".formatted(
+                                table, script))
+                .succeeded()
+                .out()
+                .strip();
+    }
+}
