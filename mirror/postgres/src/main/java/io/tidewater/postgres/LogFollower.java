@@ -1,4 +1,6 @@
 package io.tidewater.postgres;
+import io.tidewater.base.Settings;
+import io.tidewater.postgres.access.AccessRecorder;
 
 import com.google.common.base.Suppliers;
 import io.tidewater.base.Environment;
@@ -91,6 +93,7 @@ final class LogFollower implements AutoCloseable {
     private final Receipts receipts;
     private final Supplier<ExactReader> readers;
     private final SourceAuditor auditor;
+    private final AccessRecorder access;
 
     private final Message message = new Message();
     private volatile Stage stage;
@@ -129,6 +132,12 @@ final class LogFollower implements AutoCloseable {
         this.receipts = new Receipts(database);
         this.catalog = new MirrorCatalog(environment, start.catalog(), mirrorWriter);
         this.housekeeper = new Housekeeper(database, start.keptAttributes(), this::leaveSlot);
+        this.access = new AccessRecorder(
+                housekeeper.facts().access(),
+                catalog,
+                Optional.of(start.history()).filter(_ -> continued.isEmpty() && !start.sameHistory()),
+                context.environment(),
+                context.get(Settings.TABLES_RETENTION));
         this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
         this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper);
         this.readers = readers;
@@ -324,6 +333,7 @@ final class LogFollower implements AutoCloseable {
         if (hasPublished && changes.hasListed()) {
             auditor.beforeCommit(end);
         }
+        access.beforeCommit(receipts.link(), transaction);
         if (savedRevision != catalog.revision()) {
             catalogKey = catalogs.stage(position, catalog.stored());
             savedRevision = catalog.revision();

@@ -220,6 +220,7 @@ public final class ChangeDecoder {
             case Notice.Rewriting rewriting -> catalog.files().explain(rewriting);
             case Notice.Dropped dropped -> upkeep.dropped(dropped);
             case Notice.Doubted(long oid) -> announce.accept(oid);
+            case Notice.Access access -> facts.access().announce(access);
             case Notice.Learned learned -> catalog.learn(learned);
             case Notice.View view -> {
                 if (catalog.learn(view)) {

@@ -57,6 +57,8 @@ final class DoubtfulNotices {
             case Notice.Routines routines -> add(routines);
             // Only capture writes these, and each resume does so again.
             case Notice.Learned _, Notice.Listed _, Notice.Tick _ -> {}
+            // It only makes capture look.
+            case Notice.Access access -> facts.access().announce(access);
         }
     }
 

@@ -159,6 +159,7 @@ final class ExpectedTables {
                         .forEach(table -> expect(table, Optional.empty()));
             case Notice.Doubted _,
                     Notice.Rewriting _,
+                    Notice.Access _,
                     Notice.Learned _,
                     Notice.View _,
                     Notice.Hiding _,

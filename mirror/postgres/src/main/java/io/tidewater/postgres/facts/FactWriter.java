@@ -1,4 +1,5 @@
 package io.tidewater.postgres.facts;
+import io.tidewater.postgres.access.AccessWatch;
 
 import io.tidewater.base.Json;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -17,12 +18,14 @@ import java.util.Optional;
 public final class FactWriter {
     private final List<Fact> facts;
     private final ViewWatch views;
+    private final AccessWatch access;
     private final WriterLists names;
     private final WriterLists routines;
     private final Map<String, Attributes> announced = new HashMap<>();
 
     /** @param published the attributes that the mirror has already */
     public FactWriter(SourceUrl url, SourceConnections links, Attributes published) {
+        access = new AccessWatch(published, links.database().environment());
         views = new ViewWatch(links.database().environment(), published);
         names = new WriterLists(PolledFact.names(), SourceNames.NEW, published);
         routines = new WriterLists(PolledFact.routines(), SourceRoutine.NEW, published);
@@ -39,6 +42,10 @@ public final class FactWriter {
                 routines.fact(),
                 new UsedCollations(links, published),
                 new PredefinedCollations(links, published));
+    }
+
+    public AccessWatch access() {
+        return access;
     }
 
     /** Says that something else has changed a view in the mirror, so that it is announced again. Any thread may call it. */
@@ -66,6 +73,7 @@ public final class FactWriter {
     }
 
     public void announceChanges(SourceConnection link) {
+        access.poll(link);
         views.begin(link); // A view that joins the mirror is about to leave the list of what hides its namesakes.
         names.beforeLook(link);
         routines.beforeLook(link);

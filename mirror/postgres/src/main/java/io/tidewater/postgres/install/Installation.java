@@ -56,6 +56,7 @@ public final class Installation {
             "announce",
             "outline",
             "views",
+            "access",
             "before-ddl",
             "privileges",
             "ddl");

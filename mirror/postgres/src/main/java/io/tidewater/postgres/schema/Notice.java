@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Notice.Doubted.class, name = "doubted"),
     @JsonSubTypes.Type(value = Notice.Renamed.class, name = "renamed"),
     @JsonSubTypes.Type(value = Notice.Dropped.class, name = "dropped"),
+    @JsonSubTypes.Type(value = Notice.Access.class, name = "access"),
     @JsonSubTypes.Type(value = Notice.Learned.class, name = "learned"),
     @JsonSubTypes.Type(value = Notice.View.class, name = "view"),
     @JsonSubTypes.Type(value = Notice.Hiding.class, name = "hiding"),
@@ -117,6 +118,9 @@ public sealed interface Notice {
      * @param writer its transaction; zero up to version 0.3.0
      */
     record Dropped(long oid, long writer) implements Notice {}
+
+    /** Its transaction may have changed owners, privileges or policies. */
+    record Access(boolean mayNarrow) implements Notice {}
 
     /** One topic of the database's attributes is now this. */
     record Learned(String topic, Attributes attributes) implements Notice {}

@@ -27,8 +27,9 @@ public record RelationAccess(
     /**
      * @param condition its {@code query} is the expression of the {@code USING} clause, and the table itself is among its
      *     inputs. Empty while a lock has kept capture from printing it.
+     * @param version tells capture whether to print it again
      */
-    public record Policy(String name, boolean permissive, Grantees roles, Optional<SourceView.Definition> condition) {}
+    public record Policy(String name, boolean permissive, Grantees roles, Optional<SourceView.Definition> condition, String version) {}
 
     /** What hides part of it from some roles. */
     public Optional<String> restriction() {

@@ -61,7 +61,7 @@ public final class SourceAccess {
     /** @param callers the roles with {@code EXECUTE} */
     public record Function(long schema, long owner, Grantees callers) {}
 
-    record Settings(Map<String, String> values) {}
+    public record Settings(Map<String, String> values) {}
 
     private final Attributes entries;
     private final Supplier<SourceAccess> rolesAlone;

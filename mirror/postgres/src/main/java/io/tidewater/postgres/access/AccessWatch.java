@@ -1,0 +1,194 @@
+package io.tidewater.postgres.access;
+import java.util.concurrent.atomic.AtomicReference;
+import io.tidewater.postgres.schema.Notice;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.table.access.RelationAccess;
+import io.tidewater.table.access.RelationAccess.Policy;
+import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.access.SourceAccess.Kind;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceView;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks at who may read what in the source. Looks are taken one at a time, so each is newer than the last. They do not
+ * pass through the log, so a backlog there holds up no revocation. Any thread may call.
+ */
+public final class AccessWatch {
+    /** The objects' digest reads whole catalogs, and only finds what no event trigger has told of. */
+    private static final int REST_PER_WORK = 50;
+
+    /** One statement holds a lock on each table whose policy it has printed. */
+    private static final int POLICIES_PER_STATEMENT = 32;
+
+    /**
+     * @param entries those of the {@link SourceAccess} that the catalog gives
+     * @param isPrinted false if a lock has kept some policy from being printed anew
+     */
+    record Look(AccessCatalog catalog, Attributes entries, boolean isPrinted) {}
+
+    private final Environment environment;
+    private final AtomicReference<Notice.@Nullable Access> announced = new AtomicReference<>();
+    private SourceAccess known;
+    private long objectsDueNanos;
+    private volatile boolean hurried;
+    private volatile @Nullable Look newest;
+
+    /** @param published the attributes that the mirror has already */
+    public AccessWatch(Attributes published, Environment environment) {
+        this.environment = environment;
+        known = SourceAccess.of(published);
+        objectsDueNanos = environment.nanoTime();
+    }
+
+    /** Called about once a second. It looks only if a digest has changed. */
+    public synchronized void poll(SourceConnection link) {
+        Look last = newest;
+        if (last == null
+                || AccessCatalog.rolesDigest(link) != last.catalog.rolesDigest()
+                || haveObjectsChanged(link, last)) {
+            newest = printed(link, AccessCatalog.read(link));
+        } else if (!last.isPrinted) {
+            newest = printed(link, last.catalog);
+        }
+    }
+
+    /** The transaction that is being decoded has DDL on access. */
+    public void announce(Notice.Access ddl) {
+        announced.updateAndGet(earlier -> earlier != null && earlier.mayNarrow() ? earlier : ddl);
+    }
+
+    /** What has been announced since the last call. */
+    Optional<Notice.Access> takeAnnounced() {
+        return Optional.ofNullable(announced.getAndSet(null));
+    }
+
+    /** Has the next poll check the objects too. */
+    void hurry() {
+        hurried = true;
+    }
+
+    /** It waits for the source only before the first look. */
+    Look newest(SourceConnection link) {
+        Look last = newest;
+        return last != null ? last : seeing(link, Optional.empty());
+    }
+
+    /** A look that sees the work of a transaction, whose commit must be visible. */
+    synchronized Look seeing(SourceConnection link, Optional<Integer> transaction) {
+        Look look = newest;
+        if (look == null || !transaction.map(look.catalog.visible()::sees).orElse(true)) {
+            look = printed(link, AccessCatalog.read(link));
+            newest = look;
+        }
+        return look;
+    }
+
+    private boolean haveObjectsChanged(SourceConnection link, Look last) {
+        long start = environment.nanoTime();
+        if (!hurried && start - objectsDueNanos < 0) {
+            return false;
+        }
+        hurried = false;
+        long digest = AccessCatalog.objectsDigest(link);
+        objectsDueNanos = start + REST_PER_WORK * (environment.nanoTime() - start);
+        return digest != last.catalog.objectsDigest();
+    }
+
+    private Look printed(SourceConnection link, AccessCatalog catalog) {
+        Map<Long, Policy> policies = new HashMap<>();
+        catalog.policies().forEach((oid, row) -> policies.put(oid, asKnown(row)));
+        List<Long> unprinted = catalog.policies().entrySet().stream()
+                .filter(row -> !isCurrent(policies.get(row.getKey()), row.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        Iterables.partition(unprinted, POLICIES_PER_STATEMENT).forEach(oids -> print(link, catalog, oids, policies));
+
+        ListMultimap<Long, Policy> byTable = ArrayListMultimap.create();
+        catalog.policies().forEach((oid, row) -> byTable.put(row.relation(), policies.get(oid)));
+        Map<String, String> entries = new HashMap<>();
+        entries.put(SourceAccess.SETTINGS, Json.text(catalog.settings()));
+        catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(role)));
+        catalog.schemas().forEach((oid, schema) -> entries.put(Kind.SCHEMA.entry(oid), Json.text(schema)));
+        catalog.functions().forEach((oid, function) -> entries.put(Kind.FUNCTION.entry(oid), Json.text(function)));
+        catalog.relations()
+                .forEach((oid, relation) ->
+                        entries.put(Kind.RELATION.entry(oid), Json.text(whole(oid, relation, byTable.get(oid)))));
+        var look = new Look(
+                catalog,
+                Attributes.of(entries),
+                catalog.policies().entrySet().stream()
+                        .allMatch(row -> isCurrent(policies.get(row.getKey()), row.getValue())));
+        known = known.updated(Attributes.NONE.withTopic(SourceAccess.TOPIC, look.entries));
+        return look;
+    }
+
+    /** An earlier text of the same condition holds until there is a newer, since its names are bound. */
+    private Policy asKnown(AccessCatalog.PolicyRow row) {
+        Optional<Policy> earlier = known.relation(row.relation()).stream()
+                .flatMap(table -> table.policies().stream())
+                .filter(policy -> policy.version().startsWith(row.condition()))
+                .findFirst();
+        return policy(row, earlier.map(Policy::version).orElse(""), earlier.flatMap(Policy::condition));
+    }
+
+    private static void print(
+            SourceConnection link, AccessCatalog catalog, List<Long> oids, Map<Long, Policy> policies) {
+        Map<Long, AccessCatalog.PolicyRow> rows = catalog.policies();
+        link.query(
+                        """
+                        SELECT id, definition::text FROM unnest(?::bigint[], ?::text[]) wanted(id, condition),
+                          @mirror@.policy_definition(id::oid, condition) definition WHERE definition IS NOT NULL""",
+                        found -> Map.entry(
+                                found.getLong(1),
+                                Json.parse(found.getString(2).getBytes(UTF_8), SourceView.Definition.class)),
+                        oids.toArray(Long[]::new),
+                        oids.stream().map(oid -> requireNonNull(rows.get(oid)).condition()).toArray(String[]::new))
+                .forEach(found -> {
+                    AccessCatalog.PolicyRow row = requireNonNull(rows.get(found.getKey()));
+                    policies.put(found.getKey(), policy(row, version(row), Optional.of(found.getValue())));
+                });
+    }
+
+    private RelationAccess whole(long oid, RelationAccess read, List<Policy> policies) {
+        return new RelationAccess(
+                read.schema(),
+                read.owner(),
+                read.readers(),
+                read.columnReaders(),
+                read.hasHadColumnReaders()
+                        || known.relation(oid)
+                                .filter(RelationAccess::hasHadColumnReaders)
+                                .isPresent(),
+                read.rowSecurity(),
+                read.forced(),
+                policies.stream().sorted(Comparator.comparing(Policy::name)).toList());
+    }
+
+    private static Policy policy(
+            AccessCatalog.PolicyRow row, String version, Optional<SourceView.Definition> condition) {
+        return new Policy(row.name(), row.permissive(), row.roles(), condition, version);
+    }
+
+    private static boolean isCurrent(@Nullable Policy policy, AccessCatalog.PolicyRow row) {
+        return policy != null && policy.version().equals(version(row));
+    }
+
+    private static String version(AccessCatalog.PolicyRow row) {
+        return row.condition() + row.spelling();
+    }
+}
