@@ -1,5 +1,7 @@
 package io.tidewater.cli.command;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
@@ -35,7 +37,7 @@ final class GrantOptions {
         boolean concerns(Table table) throws SQLException;
     }
 
-    record Table(int id, String schema, String name, boolean restricted) {
+    record Table(int id, String schema, String name) {
         String fullName() {
             return schema + "." + name;
         }
@@ -54,9 +56,7 @@ final class GrantOptions {
             description = "A table, as name or schema.name, or its feed, as 'name$$changes'.")
     List<String> names = List.of();
 
-    @Option(
-            names = "--all",
-            description = "Every table, future ones too, but for those with row security or column privileges.")
+    @Option(names = "--all", description = "Every table, future ones too.")
     boolean all;
 
     @Option(names = "--schema", paramLabel = "SCHEMA", description = "Like --all, within one schema.")
@@ -64,6 +64,12 @@ final class GrantOptions {
 
     @Option(names = "--feeds", description = "The change feeds of the chosen tables, in place of the tables.")
     boolean feeds;
+
+    @Option(
+            names = "--unrestricted",
+            description =
+                    "Every row and column of the named tables, whatever the source's row security and column privileges.")
+    boolean unrestricted;
 
     void requireSome() {
         if (!all && names.isEmpty() && schemas.isEmpty()) {
@@ -115,12 +121,39 @@ final class GrantOptions {
                 throw new UserError("The mirror has no table in a schema '%s'.".formatted(schema));
             }
         }
-        return named(known);
+        Grants named = named(known);
+        if (unrestricted && (all || !schemas.isEmpty() || names.isEmpty())) {
+            throw new UserError("--unrestricted takes tables by name, and neither --all nor --schema.");
+        }
+        return unrestricted ? named.withUnrestricted(idsOf(named)) : named;
+    }
+
+    private static Set<Integer> idsOf(Grants named) {
+        return Sets.union(named.tables().tableIds(), named.feeds().tableIds());
+    }
+
+    /** A user that is as at the source gets its tables from there, so a grant of one here would mislead. */
+    Grants addedTo(Grants held, Grants more) {
+        if (held.asSource() && !unrestricted && !more.tables().equals(Selection.NONE)) {
+            throw new UserError(
+                    "'%s' reads what its role may read at the source, so grant tables there. Only --feeds and --unrestricted apply here."
+                            .formatted(user));
+        }
+        return held.plus(more);
     }
 
     /** A feed shows its table's rows, so it goes with the table. Refuses what would leave something named readable. */
     Grants revokedFrom(Grants held, List<Table> known) {
         Grants named = named(known);
+        if (unrestricted) {
+            return held.withUnrestricted(all ? Set.of() : Sets.difference(held.unrestricted(), idsOf(named)));
+        } else if (held.asSource()
+                && !named.tables().equals(Selection.NONE)
+                && !(idsOf(held).containsAll(idsOf(named)) && !all && schemas.isEmpty())) {
+            throw new UserError(
+                    "'%s' reads what its role may read at the source, so revoke tables there. Only --feeds and --unrestricted apply here."
+                            .formatted(user));
+        }
         for (String schema : schemas) {
             if (!held.tables().spans(schema)
                     && !held.feeds().spans(schema)
@@ -140,8 +173,7 @@ final class GrantOptions {
         Stream.concat(
                         fewer.schemas().stream(),
                         known.stream()
-                                .filter(table ->
-                                        !table.restricted && fewer.tableIds().contains(table.id))
+                                .filter(table -> fewer.tableIds().contains(table.id))
                                 .map(Table::schema))
                 .filter(left::spans)
                 .findFirst()
@@ -195,9 +227,11 @@ final class GrantOptions {
 
     /** In words, such as {@code all tables in sales, public.invoices$changes}. */
     static List<String> describe(Grants grants, List<Table> known) {
-        return Stream.concat(
+        return Streams.concat(
+                        Stream.of("as at the source").filter(_ -> grants.asSource()),
                         describe(grants.tables(), known, "all tables", ""),
-                        describe(grants.feeds(), known, "all feeds", FEED_SUFFIX))
+                        describe(grants.feeds(), known, "all feeds", FEED_SUFFIX),
+                        describe(Selection.ofTables(grants.unrestricted()), known, "", " unrestricted"))
                 .toList();
     }
 
@@ -226,11 +260,11 @@ final class GrantOptions {
     private static List<Table> mirroredTables(Connection live) throws SQLException {
         try (Statement statement = live.createStatement();
                 ResultSet rows = statement.executeQuery("""
-                        SELECT first_id, schema, name, restriction IS NOT NULL FROM pg_tidewater.tables
-                        UNION ALL SELECT id, schema, name, restricted FROM pg_catalog.tidewater_view_ids""")) {
+                        SELECT first_id, schema, name FROM pg_tidewater.tables
+                        UNION ALL SELECT id, schema, name FROM pg_catalog.tidewater_view_ids""")) {
             List<Table> tables = new ArrayList<>();
             while (rows.next()) {
-                tables.add(new Table(rows.getInt(1), rows.getString(2), rows.getString(3), rows.getBoolean(4)));
+                tables.add(new Table(rows.getInt(1), rows.getString(2), rows.getString(3)));
             }
             return tables;
         }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Secret;
+import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.objects.Retries;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "%nExamples:",
             "  tidewater user add ana shipments invoices",
+            "  tidewater user add portal --as-source",
             "  tidewater user grant ana --schema sales",
             "  tidewater user grant ana invoices --feeds",
             "  tidewater user revoke ana --all"
@@ -60,7 +62,14 @@ public final class UserCommand {
     }
 
     @Command(description = "Adds a user, and prints the user's address and catalog token once.")
-    void add(@Mixin GrantOptions tables, @Mixin Password password, @Mixin DirOption folder)
+    void add(
+            @Mixin GrantOptions tables,
+            @Option(
+                            names = "--as-source",
+                            description = "Reads what the PostgreSQL role of this name may read, with no grants here.")
+                    boolean asSource,
+            @Mixin Password password,
+            @Mixin DirOption folder)
             throws IOException, SQLException {
         String name = tables.user;
         if (name.isEmpty()
@@ -69,7 +78,10 @@ public final class UserCommand {
             throw new UserError("A user's name has 1 to %d bytes and no control characters.".formatted(MAX_NAME_BYTES));
         }
         ClusterConfig config = folder.open().config();
-        Grants grants = tables.toGrant(tables.known(config));
+        if (asSource && config.get(Settings.SOURCE_URL).isEmpty()) {
+            throw new UserError("--as-source needs PostgreSQL as the source. The built-in one has no roles.");
+        }
+        Grants grants = tables.addedTo(asSource ? Grants.AS_SOURCE : Grants.NONE, tables.toGrant(tables.known(config)));
         var credentials = new Credentials(name, password.get(), Secret.generate());
         access(config).update(list -> {
             if (name.equals(ClusterConfig.OWNER) || list.user(name).isPresent()) {
@@ -94,7 +106,7 @@ public final class UserCommand {
         tables.requireSome();
         ClusterConfig config = folder.open().config();
         Grants more = tables.toGrant(tables.known(config));
-        change(config, tables.user, user -> user.withGrants(user.grants().plus(more)));
+        change(config, tables.user, user -> user.withGrants(tables.addedTo(user.grants(), more)));
     }
 
     @Command(

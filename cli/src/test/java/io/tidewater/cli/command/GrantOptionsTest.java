@@ -12,8 +12,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class GrantOptionsTest {
-    private static final List<GrantOptions.Table> KNOWN = List.of(
-            new GrantOptions.Table(1, "sales", "deals", false), new GrantOptions.Table(2, "public", "open", false));
+    private static final List<GrantOptions.Table> KNOWN =
+            List.of(new GrantOptions.Table(1, "sales", "deals"), new GrantOptions.Table(2, "public", "open"));
     private static final int ABSENT = 3;
 
     private final GrantOptions options = new GrantOptions();
@@ -33,9 +33,9 @@ class GrantOptionsTest {
     @Test
     void aNameThatTwoTablesHaveIsNeitherGrantedNorRevoked() {
         List<GrantOptions.Table> known = List.of(
-                new GrantOptions.Table(1, "public", "t", false),
-                new GrantOptions.Table(2, "public", "t", false),
-                new GrantOptions.Table(3, "sales", "t", false));
+                new GrantOptions.Table(1, "public", "t"),
+                new GrantOptions.Table(2, "public", "t"),
+                new GrantOptions.Table(3, "sales", "t"));
         for (String name : List.of("t", "public.t", "t$changes")) {
             options.names = List.of(name);
             assertThatThrownBy(() -> options.toGrant(known)).hasMessageContaining("Try again");
@@ -47,8 +47,8 @@ class GrantOptionsTest {
 
     @Test
     void aNameInDoubtIsRefused() throws SQLException {
-        var a = new GrantOptions.Table(1, "public", "a", false);
-        List<GrantOptions.Table> known = List.of(a, new GrantOptions.Table(2, "public", "b", false));
+        var a = new GrantOptions.Table(1, "public", "a");
+        List<GrantOptions.Table> known = List.of(a, new GrantOptions.Table(2, "public", "b"));
         for (String name : List.of("a", "a$changes")) {
             options.names = List.of("b", name);
             assertThatThrownBy(() -> options.settled(() -> known, a::equals, Duration.ZERO))
@@ -60,9 +60,8 @@ class GrantOptionsTest {
 
     @Test
     void aDoubtThatEndsWithARenameLeadsToTheNewHolderOfTheName() throws SQLException {
-        List<GrantOptions.Table> after = List.of(new GrantOptions.Table(2, "public", "a", false));
-        var stale = List.of(List.of(new GrantOptions.Table(1, "public", "a", false)))
-                .iterator();
+        List<GrantOptions.Table> after = List.of(new GrantOptions.Table(2, "public", "a"));
+        var stale = List.of(List.of(new GrantOptions.Table(1, "public", "a"))).iterator();
         options.names = List.of("a");
 
         assertThat(options.settled(() -> stale.hasNext() ? stale.next() : after, _ -> false, Duration.ZERO))

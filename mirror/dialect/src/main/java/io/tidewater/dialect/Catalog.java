@@ -24,6 +24,22 @@ public interface Catalog {
     /** Called for each name that the reader needs a grant for, before anything is learned of it. Throws to deny access. */
     default void requireGrant(@Nullable String schema, String name) {}
 
+    /** Called for each name that a statement or a function's quoted body spells out. Throws if its schema may not be used. */
+    default void requireSchema(@Nullable String schema, String name, Actor actor) {}
+
+    /** Throws unless the caller may run the source's function with this oid. */
+    default void requireExecute(long function, String name, Actor caller) {}
+
+    /** As whom a {@code SECURITY DEFINER} function runs. */
+    default Actor ownerOfFunction(long function) {
+        return Actor.SESSION;
+    }
+
+    /** Whether what such a function reads needs the session's grants, if its call does. Nothing here grants a function. */
+    default boolean needsGrantsInDefiners() {
+        return false;
+    }
+
     /** Whose privileges and policies hold within a view that is not {@code security_invoker}. */
     default Actor ownerOf(Relation.SourceView view) {
         return Actor.SESSION;

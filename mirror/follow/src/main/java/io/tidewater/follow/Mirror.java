@@ -61,6 +61,11 @@ public interface Mirror {
         return Optional.empty();
     }
 
+    /** False while so many batches wait for compaction that it takes no new entries of the metalog. */
+    default boolean followsMetalog() {
+        return true;
+    }
+
     /** For how long neither the store nor a peer has told it of a new entry in the metalog. */
     Duration sinceNewEntry();
 

@@ -255,6 +255,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     }
 
     @Override
+    public boolean followsMetalog() {
+        return follower.timeline().filter(now -> !now.isFull()).isPresent();
+    }
+
+    @Override
     public Duration sinceNewEntry() {
         return follower.sinceNewEntry();
     }
@@ -283,7 +288,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             }
             current = keeper.isReady() && (current || (!membership.isVacant() && follower.isLevelWithPeers()));
         }
-        boolean serving = current && timeline.filter(now -> !now.isFull()).isPresent();
+        boolean serving = current && followsMetalog();
         return new NodeReport(serving, false, problems);
     }
 

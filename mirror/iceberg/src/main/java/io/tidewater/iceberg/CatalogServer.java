@@ -9,6 +9,7 @@ import io.tidewater.objects.ReadSigner;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.access.AccessStore;
+import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.state.MirrorState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -41,10 +42,11 @@ public final class CatalogServer {
             NodeContext context,
             S3ObjectStore store,
             Supplier<MirrorState> applied,
+            NewestAccess access,
             LongConsumer lender) {
         long heap = Runtime.getRuntime().maxMemory();
         var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(heap / 8, lender));
-        start(server, context, store, store.readSigner(), applied, visits, new Rewrites(heap, lender));
+        start(server, context, store, store.readSigner(), applied, access, visits, new Rewrites(heap, lender));
     }
 
     static void start(
@@ -53,13 +55,14 @@ public final class CatalogServer {
             ObjectStore store,
             ReadSigner signer,
             Supplier<MirrorState> applied,
+            NewestAccess access,
             Visits visits,
             Rewrites rewrites) {
         var versions = new Versions(context, store, applied, rewrites);
-        var readers = new Readers(context.config(), new AccessStore(store, context.environment()));
+        var readers = new Readers(context.config(), new AccessStore(store, context.environment()), access);
         var connections = new Connections(context, readers, versions);
         var rest = new RestApi(readers, versions, connections);
-        var files = new FileGateway(context, store, versions, connections);
+        var files = new FileGateway(context, store, versions, connections, readers);
         var signing = new RemoteSigning(files, store, signer);
         server.createContext(
                 "/",

@@ -38,9 +38,11 @@ final class FileGateway {
     private final ObjectStore store;
     private final Versions versions;
     private final Connections connections;
+    private final Readers readers;
     private final Counter bytesServed;
 
-    FileGateway(NodeContext context, ObjectStore store, Versions versions, Connections connections) {
+    FileGateway(NodeContext context, ObjectStore store, Versions versions, Connections connections, Readers readers) {
+        this.readers = readers;
         this.connections = connections;
         this.environment = context.environment();
         this.bytesServed = context.metrics().counter("catalog_file_bytes");
@@ -108,7 +110,9 @@ final class FileGateway {
                 .orElseThrow(FileGateway::denied);
         KeyHolder holder = connections.withAccessKey(accessKey, pinned).orElseThrow(FileGateway::denied);
         IcebergTable table = versions.table(pinned);
-        if (!holder.reader().grants().covers(table.schema(), pinned.relation().feed())) {
+        if (!holder.reader().grants().owner()
+                && !readers.rights(holder.reader(), versions.at(pinned.version()))
+                        .allows(table.schema(), Readers.use(pinned.relation()))) {
             throw denied();
         }
         Content content = table.files().get("s3:/" + path);

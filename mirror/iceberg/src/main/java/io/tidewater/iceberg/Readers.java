@@ -10,10 +10,15 @@ import io.tidewater.base.Secret;
 import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.NewestAccess;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.User;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
+import java.net.HttpURLConnection;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;
@@ -28,16 +33,18 @@ final class Readers {
 
     private static final int NAME_LENGTH = 16;
 
-    record Reader(String tokenDigest, Grants grants) {}
+    record Reader(String name, String tokenDigest, Grants grants) {}
 
     private final Reader owner;
     private final AccessStore access;
+    private final NewestAccess source;
     private final Supplier<AccessList> recentUsers;
     private final HashFunction signer;
     private final Predicate<Attributes> awaitsDescription;
 
-    Readers(ClusterConfig config, AccessStore access) {
-        this.owner = new Reader(User.digest(config.secret(Secret.CATALOG_TOKEN)), Grants.OWNER);
+    Readers(ClusterConfig config, AccessStore access, NewestAccess source) {
+        this.source = source;
+        this.owner = new Reader(ClusterConfig.OWNER, User.digest(config.secret(Secret.CATALOG_TOKEN)), Grants.OWNER);
         this.access = access;
         this.awaitsDescription = Description.isAwaited(config);
         this.recentUsers = Suppliers.memoizeWithExpiration(access::refresh, TICKET_RECHECK);
@@ -51,10 +58,49 @@ final class Readers {
                 .findFirst();
     }
 
-    /** Whether it is not yet known which tables there are, or which the reader's grant of all leaves out. */
+    /** Whether it is not yet known which tables there are, or which of them are restricted. */
     boolean mustWait(Reader reader, MirrorState state) {
-        return (state.tables().isEmpty() || reader.grants().dependsOnRestrictions())
-                && awaitsDescription.test(state.database());
+        return (state.tables().isEmpty() || !reader.grants().owner()) && awaitsDescription.test(state.database());
+    }
+
+    /** Files have every row and column, so only those who may read all of a table get them. */
+    Rights rights(Reader reader, MirrorState state) {
+        if (reader.grants().owner()) {
+            return Rights.OWNER;
+        }
+        SourceAccess newest = source.forRead(new NewestAccess.At(state.applied().position(), state.database()))
+                .orElseThrow(() -> unknown("the newest privileges"));
+        return Rights.of(reader.name(), reader.grants(), newest);
+    }
+
+    static Rights.Use use(Relation relation) {
+        return relation.feed() ? Rights.Use.FEED : Rights.Use.WHOLE;
+    }
+
+    /** @throws Refusal unless the reader may have the relation's files */
+    void require(Reader reader, MirrorState state, Relation relation, String name) {
+        TableSchema table = state.table(relation.tableId()).schema();
+        rights(reader, state).denial(Rights.Target.of(table), use(relation)).ifPresent(denial -> {
+            throw switch (denial) {
+                case Rights.Denial.Unknown _ -> unknown("who may read " + name);
+                case Rights.Denial.NotGranted _ -> forbidden(name + ".");
+                case Rights.Denial.NoRole _ -> forbidden(name + ": the source has no role of the user's name.");
+                case Rights.Denial.OnlyInPart(String restriction) ->
+                    forbidden("%s as files, to which %s cannot be applied. Query it instead."
+                            .formatted(name, restriction));
+            };
+        });
+    }
+
+    private static Refusal forbidden(String what) {
+        return new Refusal(HttpURLConnection.HTTP_FORBIDDEN, "ForbiddenException", "This user may not read " + what);
+    }
+
+    private static Refusal unknown(String what) {
+        return new Refusal(
+                HttpURLConnection.HTTP_UNAVAILABLE,
+                "ServiceUnavailable",
+                "This node does not know %s at the source. Try again in a few seconds.".formatted(what));
     }
 
     String ticket(Reader reader, String subject) {
@@ -83,6 +129,6 @@ final class Readers {
                 Stream.of(owner),
                 Stream.of(users)
                         .flatMap(list -> list.get().users().stream())
-                        .map(user -> new Reader(user.tokenDigest(), user.grants())));
+                        .map(user -> new Reader(user.name(), user.tokenDigest(), user.grants())));
     }
 }

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpsExchange;
 import io.tidewater.base.Json;
 import io.tidewater.iceberg.Readers.Reader;
 import io.tidewater.iceberg.Versions.Pinned;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.Refill;
@@ -123,8 +124,9 @@ final class RestApi {
         if (!name.isEmpty()) {
             return load(exchange, reader, client, state, namespace, name);
         }
+        Rights rights = readers.rights(reader, state);
         Map<String, List<String>> names = state.tables().values().stream()
-                .filter(table -> reader.grants().covers(table.schema()) && !table.copying())
+                .filter(table -> rights.allows(table.schema(), Rights.Use.WHOLE) && !table.copying())
                 .map(TableState::schema)
                 .collect(Collectors.groupingBy(
                         TableSchema::namespace,
@@ -185,10 +187,7 @@ final class RestApi {
                                                 namespace,
                                                 name,
                                                 state.applied().position().value())));
-        if (!reader.grants().covers(state.table(relation.tableId()).schema(), relation.feed())) {
-            throw new Refusal(
-                    HttpURLConnection.HTTP_FORBIDDEN, "ForbiddenException", "This user may not read " + name + ".");
-        }
+        readers.require(reader, state, relation, name);
         if (state.table(relation.tableId()).copying()
                 || Refill.isAwaitedIn(state.table(relation.tableId()).schema())) {
             throw beingCopied(name);

@@ -19,6 +19,7 @@ import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
 import io.tidewater.objects.S3Location;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Watermark;
@@ -123,6 +124,8 @@ final class TestCatalog implements AutoCloseable {
                 store,
                 unusedBucket.readSigner(),
                 () -> state,
+                new NewestAccess(() -> Optional.of(new NewestAccess.Live(
+                        new NewestAccess.At(state.applied().position(), state.database()), true))),
                 visits,
                 new Rewrites(Runtime.getRuntime().maxMemory(), _ -> {}));
     }

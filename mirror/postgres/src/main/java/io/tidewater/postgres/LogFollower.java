@@ -1,13 +1,13 @@
 package io.tidewater.postgres;
-import io.tidewater.base.Settings;
-import io.tidewater.postgres.access.AccessRecorder;
 
 import com.google.common.base.Suppliers;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
+import io.tidewater.base.Settings;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.pgsql.codec.DateTimes;
+import io.tidewater.postgres.access.AccessRecorder;
 import io.tidewater.postgres.audit.SourceAuditor;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceDatabase;

@@ -28,6 +28,7 @@ import io.tidewater.query.server.Users;
 import io.tidewater.query.warm.WarmUp;
 import io.tidewater.scan.ReadException;
 import io.tidewater.table.access.AccessStore;
+import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class QueryNode implements Node {
     private final QueryBackend backend;
     private final PgServer server;
     private final WarmUp warmUp;
+    private final Users users;
     private final ScheduledExecutorService userWatch = Threads.scheduler("users", 1);
 
     public static QueryNode start(NodeContext context, ObjectStore store) {
@@ -62,7 +64,7 @@ public final class QueryNode implements Node {
         engine.startWorker();
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
-        var users = new Users(
+        users = new Users(
                 context.config().secret(Secret.OWNER_PASSWORD),
                 new AccessStore(store, context.environment()),
                 mirror,
@@ -105,6 +107,11 @@ public final class QueryNode implements Node {
         } catch (ReadException e) {
             throw new StoreException(String.valueOf(e.getMessage()), e, false);
         }
+    }
+
+    /** What the source says of who may read what. */
+    public NewestAccess access() {
+        return users.access();
     }
 
     /** Takes so much from its cache in memory, for other work in this process. A negative amount gives it back. */

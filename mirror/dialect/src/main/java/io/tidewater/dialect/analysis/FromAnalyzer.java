@@ -101,6 +101,9 @@ final class FromAnalyzer {
         }
         String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
         Optional<Relation.Bound> bound = analysis.views.binding(source);
+        if (bound.isEmpty()) {
+            analysis.catalog.requireSchema(source.schema(), source.name(), analysis.readers.reader());
+        }
         if (analysis.readers.needsGrants()) {
             bound.ifPresentOrElse(
                     it -> analysis.catalog.requireGrant(

@@ -127,14 +127,19 @@ final class SessionCommandParser {
             return new SessionCommand.SetDefaultMode(modes());
         }
         if (tokens.acceptKeywords("session", "authorization", "default")) {
-            return new SessionCommand.NothingToDo("SET");
+            return new SessionCommand.Assign("SET", SessionSettings.ROLE, null, false);
         }
         boolean local =
                 tokens.peek(1).isIdentifier() && !tokens.acceptKeyword("session") && tokens.acceptKeyword("local");
         if (tokens.acceptKeyword("transaction")) {
             return new SessionCommand.SetTransaction(modes());
         }
-        if (tokens.peekKeyword("role") || tokens.peekKeyword("authorization") || tokens.peekKeyword("constraints")) {
+        if (tokens.peekKeyword("role") && namesRole(tokens.peek(1))) {
+            tokens.next();
+            return new SessionCommand.Assign(
+                    "SET", SessionSettings.ROLE, tokens.next().text(), local);
+        }
+        if (tokens.peekKeyword("authorization") || tokens.peekKeyword("constraints")) {
             throw tokens.unsupported("SET " + Ascii.toUpperCase(tokens.peek().text()));
         }
         String name;
@@ -162,6 +167,12 @@ final class SessionCommandParser {
                 : String.join(
                         ", ", tokens.commaSeparated(() -> listsNames ? Quoting.identifierIfNeeded(value()) : value()));
         return assignment(name, value, local);
+    }
+
+    private static boolean namesRole(Token token) {
+        return (token.isIdentifier() || token.kind() == Token.Kind.STRING)
+                && !token.isKeyword("to")
+                && !token.isKeyword("default");
     }
 
     private static SessionCommand assignment(String name, @Nullable String value, boolean local) {
@@ -203,8 +214,8 @@ final class SessionCommandParser {
     }
 
     private SessionCommand reset() {
-        if (tokens.acceptKeyword("role") || tokens.acceptKeywords("session", "authorization")) {
-            return new SessionCommand.NothingToDo("RESET");
+        if (tokens.acceptKeywords("session", "authorization")) {
+            return new SessionCommand.Assign("RESET", SessionSettings.ROLE, null, false);
         }
         return tokens.acceptKeyword("all")
                 ? new SessionCommand.ResetAll()

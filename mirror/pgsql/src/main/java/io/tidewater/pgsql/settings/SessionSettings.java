@@ -16,18 +16,29 @@ import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's settings. As in PostgreSQL, names ignore case and a rollback undoes SET. Not thread-safe. */
 public final class SessionSettings {
+    /** The setting behind {@code SET ROLE}. */
+    public static final String ROLE = "role";
+
+    public static final String NO_ROLE = "none";
+
+    private static final Pattern CUSTOM_NAME = Pattern.compile(
+            "[\\p{Alpha}_\\P{ASCII}][\\w$\\P{ASCII}]*+(?:\\.[\\p{Alpha}_\\P{ASCII}][\\w$\\P{ASCII}]*+)++");
     private static final int MAX_SETTINGS = 1000;
     private static final int MAX_VALUE_LENGTH = 10_000;
     /**
@@ -49,6 +60,27 @@ public final class SessionSettings {
     private State state;
     private boolean unreported = true;
     private boolean provisional;
+
+    private CustomValues committedCustom = CustomValues.NONE;
+    private CustomValues custom = CustomValues.NONE;
+
+    /** The application's own settings that have ever been set. As in PostgreSQL, each is empty once it is reset. */
+    private final Set<String> customKeys = new HashSet<>();
+
+    private Consumer<String> roleCheck = _ -> {
+        throw PgException.unsupported("SET ROLE");
+    };
+
+    /** All values at one moment, to go back to. */
+    public static final class Saved {
+        private final State state;
+        private final CustomValues custom;
+
+        private Saved(State state, CustomValues custom) {
+            this.state = state;
+            this.custom = custom;
+        }
+    }
 
     /**
      * The values at one moment, with the ones that every statement needs already parsed.
@@ -170,7 +202,27 @@ public final class SessionSettings {
     }
 
     public Optional<String> find(String name) {
-        return Optional.ofNullable(state.values.get(key(name)));
+        String key = key(name);
+        String value = custom.given().get(key);
+        return Optional.ofNullable(value != null ? value : state.values.get(key))
+                .or(() -> key.equals(ROLE)
+                        ? Optional.of(NO_ROLE)
+                        : Optional.of("").filter(_ -> customKeys.contains(key)));
+    }
+
+    /** The one that the session has taken, or {@link #NO_ROLE}. */
+    public String role() {
+        return get(ROLE);
+    }
+
+    /** @param check throws unless the session may take the role of a name */
+    public void checkRolesWith(Consumer<String> check) {
+        roleCheck = check;
+    }
+
+    /** Applications may keep values of their own under dotted names, but a typo in ours must not pass. */
+    public static boolean isCustom(String name) {
+        return name.contains(".") && !key(name).startsWith("tidewater.");
     }
 
     public boolean getBoolean(String name) {
@@ -198,6 +250,8 @@ public final class SessionSettings {
     public Map<String, String> all() {
         Map<String, String> all = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         state.values.forEach((key, value) -> all.put(properName(key), value));
+        // As in PostgreSQL.
+        all.keySet().removeIf(this::isKeptApart);
         return all;
     }
 
@@ -208,6 +262,10 @@ public final class SessionSettings {
 
     /** Sets a value, or with null resets it. A local value lasts until the transaction ends. */
     public void set(String name, @Nullable String value, boolean local) {
+        if (isKeptApart(key(name))) {
+            setCustom(name, value == null ? null : checked(name, value, DateStyle.USUAL), local);
+            return;
+        }
         Map<String, String> given = new HashMap<>(state.given);
         Map<String, String> lasting = new HashMap<>(state.lasting);
         boolean resets = value == null || value.equals(PLACEHOLDERS.get(key(name)));
@@ -215,25 +273,53 @@ public final class SessionSettings {
                 ? null
                 : checked(name, requireNonNullElse(value, ""), dateStyle(state.values));
         given.compute(key(name), (_, _) -> checked);
-        if (defaults.size() + given.size() > MAX_SETTINGS) {
-            throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have " + MAX_SETTINGS + " settings");
-        }
         if (!local) {
             lasting.compute(key(name), (_, _) -> checked);
         }
         restore(State.of(defaults, given, lasting, zones));
     }
 
+    private boolean isKeptApart(String key) {
+        return key.equals(ROLE) || (isCustom(key) && !definitions.containsKey(key));
+    }
+
+    private void setCustom(String name, @Nullable String value, boolean local) {
+        String key = key(name);
+        if (key.equals(ROLE)) {
+            Optional.ofNullable(value).filter(role -> !role.equals(NO_ROLE)).ifPresent(roleCheck);
+        } else if (!customKeys.contains(key)) {
+            if (!CUSTOM_NAME.matcher(name).matches()) {
+                throw new PgException(SqlState.INVALID_NAME, "invalid configuration parameter name \"" + name + "\"");
+            } else if (defaults.size() + customKeys.size() >= MAX_SETTINGS || name.length() > MAX_VALUE_LENGTH) {
+                throw new PgException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have " + MAX_SETTINGS + " settings");
+            }
+            customKeys.add(key);
+        }
+        custom = custom.with(key, value, local);
+    }
+
+    /** As in PostgreSQL, the role stays. */
     public void resetAll() {
+        custom = custom.only(ROLE);
         restore(State.of(defaults, Map.of(), Map.of(), zones));
     }
 
-    /** An immutable copy, which is the same object for as long as nothing changes. */
+    public Saved save() {
+        return new Saved(state, custom);
+    }
+
+    public void restore(Saved earlier) {
+        custom = earlier.custom;
+        restore(earlier.state);
+    }
+
+    /** All but the role and the application's own settings. It is the same object for as long as none of that changes. */
     public State state() {
         return state;
     }
 
-    public void restore(State earlier) {
+    private void restore(State earlier) {
         State next = rebased(earlier);
         unreported |= !state.equals(next);
         state = next;
@@ -247,6 +333,9 @@ public final class SessionSettings {
 
     @SuppressWarnings("ReferenceEquality") // Nearly every transaction leaves the very same object in place.
     public void endTransaction(boolean commit) {
+        if (custom != committedCustom) {
+            custom = committedCustom = commit ? custom.committed() : committedCustom;
+        }
         if (state != committed) {
             committed = commit ? State.of(defaults, state.lasting, state.lasting, zones) : committed;
             restore(committed);
@@ -287,8 +376,7 @@ public final class SessionSettings {
         }
         SettingDefinition definition = definitions.get(key(name));
         if (definition == null) {
-            // Applications may keep values of their own under dotted names, but a typo in ours must not pass.
-            if (name.contains(".") && !key(name).startsWith("tidewater.")) {
+            if (isKeptApart(key(name))) {
                 return value;
             }
             throw unknown(name);

@@ -112,6 +112,7 @@ final class CommandRunner {
         if (transaction.outlastsStatement()) {
             throw new PgException(SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
+        settings.set(SessionSettings.ROLE, null, false);
         settings.resetAll();
         names.closeStatements();
         session.discard();

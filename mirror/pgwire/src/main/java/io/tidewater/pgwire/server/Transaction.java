@@ -31,7 +31,7 @@ final class Transaction {
         }
     }
 
-    private record Savepoint(String name, SessionSettings.State settings, Runnable undoPortals, Runnable undoSession) {}
+    private record Savepoint(String name, SessionSettings.Saved settings, Runnable undoPortals, Runnable undoSession) {}
 
     private static final int MAX_SAVEPOINTS = 10_000;
     private static final Result.Done COMMITTED = Result.Done.of("COMMIT");
@@ -216,7 +216,7 @@ final class Transaction {
             throw new PgException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a transaction may have " + MAX_SAVEPOINTS + " savepoints");
         }
-        savepoints.add(new Savepoint(name, client.settings().state(), names.savepoint(), session.savepoint()));
+        savepoints.add(new Savepoint(name, client.settings().save(), names.savepoint(), session.savepoint()));
     }
 
     void release(String name) {

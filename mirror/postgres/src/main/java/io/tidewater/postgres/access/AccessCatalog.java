@@ -48,8 +48,7 @@ record AccessCatalog(
             UNION ALL SELECT m::text FROM pg_auth_members m UNION ALL SELECT s::text FROM pg_db_role_setting s
             UNION ALL SELECT datdba::text FROM %s d""".formatted(THIS_DATABASE));
 
-    private static final String OBJECTS_DIGEST =
-            digestOf("""
+    private static final String OBJECTS_DIGEST = digestOf("""
             SELECT (oid, nspname, nspowner, nspacl)::text FROM %s
             UNION ALL SELECT (oid, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
             UNION ALL SELECT (attrelid, attnum, attacl, attisdropped)::text FROM pg_attribute WHERE attacl IS NOT NULL
@@ -137,7 +136,10 @@ record AccessCatalog(
 
     private static <T> Map<Long, T> byOid(SourceConnection link, String query, Class<T> type) {
         return link
-                .query(query, row -> Map.entry(row.getLong(1), Json.parse(row.getString(2).getBytes(UTF_8), type)))
+                .query(
+                        query,
+                        row -> Map.entry(
+                                row.getLong(1), Json.parse(row.getString(2).getBytes(UTF_8), type)))
                 .stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
     }

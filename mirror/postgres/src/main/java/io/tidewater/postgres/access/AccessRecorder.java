@@ -53,8 +53,8 @@ public final class AccessRecorder {
     @SuppressWarnings("ReferenceEquality") // A look's entries are one object.
     public void beforeCommit(SourceConnection link, int transaction) {
         Optional<Notice.Access> ddl = watch.takeAnnounced();
-        Attributes entries = (ddl.isPresent() ? watch.seeing(link, Optional.of(transaction)) : watch.newest(link))
-                .entries();
+        Attributes entries =
+                (ddl.isPresent() ? watch.seeing(link, Optional.of(transaction)) : watch.newest(link)).entries();
         boolean narrowed = ddl.isPresent() && ddl.get().mayNarrow();
         if (revision != catalog.revision()) {
             watch.hurry(); // There may be a new table, view or function.

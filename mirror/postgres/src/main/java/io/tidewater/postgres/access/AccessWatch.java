@@ -1,6 +1,4 @@
 package io.tidewater.postgres.access;
-import java.util.concurrent.atomic.AtomicReference;
-import io.tidewater.postgres.schema.Notice;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +9,7 @@ import com.google.common.collect.ListMultimap;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.schema.Notice;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.RelationAccess.Policy;
 import io.tidewater.table.access.SourceAccess;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +157,9 @@ public final class AccessWatch {
                                 found.getLong(1),
                                 Json.parse(found.getString(2).getBytes(UTF_8), SourceView.Definition.class)),
                         oids.toArray(Long[]::new),
-                        oids.stream().map(oid -> requireNonNull(rows.get(oid)).condition()).toArray(String[]::new))
+                        oids.stream()
+                                .map(oid -> requireNonNull(rows.get(oid)).condition())
+                                .toArray(String[]::new))
                 .forEach(found -> {
                     AccessCatalog.PolicyRow row = requireNonNull(rows.get(found.getKey()));
                     policies.put(found.getKey(), policy(row, version(row), Optional.of(found.getValue())));

@@ -1,7 +1,7 @@
 package io.tidewater.postgres.facts;
-import io.tidewater.postgres.access.AccessWatch;
 
 import io.tidewater.base.Json;
+import io.tidewater.postgres.access.AccessWatch;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceUrl;

@@ -4,6 +4,8 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.CatalogRows;
 import io.tidewater.query.system.SearchPath;
+import io.tidewater.table.access.Rights;
+import java.util.function.Supplier;
 
 /** Tells pg_dump what the catalog makes it leave out. It prints a server's warnings only with {@code --verbose}. */
 final class DumpWarnings {
@@ -14,13 +16,13 @@ final class DumpWarnings {
     }
 
     /** They go out when the session first reads the rules of views, as each dump does. */
-    void sendFor(QueryPlan plan, Client client, Users users) {
+    void sendFor(QueryPlan plan, Client client, Supplier<Rights> rights) {
         if (!sent
                 && isDump(client)
                 && plan.translation().scans().stream()
                         .anyMatch(scan -> scan.table().name().equals("pg_rewrite"))) {
             sent = true;
-            new CatalogRows(plan.namespace(), users.grantsOf(client.user()).get(), SearchPath.EMPTY)
+            new CatalogRows(plan.namespace(), rights.get(), SearchPath.EMPTY)
                     .leftOutOfDumps()
                     .forEach(warning -> client.notice(SqlState.WARNING, warning));
         }

@@ -17,7 +17,7 @@ import io.tidewater.pgsql.type.PgType;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.filter.SemiJoin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class QueryPlan {
     private final List<Integer> mirroredScans = new ArrayList<>();
 
     private final List<Mirrored> mirrored = new ArrayList<>();
-    private final List<Function<Grants, Optional<PgException>>> rules;
+    private final List<Function<Rights, Optional<PgException>>> rules;
 
     private final Optional<KeyLookups.Prepared> lookup;
     private final Supplier<Optional<LiteralOperands>> literalOperands;
@@ -150,9 +150,11 @@ final class QueryPlan {
         brief = nanos < BRIEF_NANOS && isRepeatable();
     }
 
-    /** The error for a table or view that it names and that the grants do not cover, even if it reads nothing of that. */
-    Optional<PgException> denial(Grants grants) {
-        return rules.stream().flatMap(rule -> rule.apply(grants).stream()).findFirst();
+    /** Throws for a table or view that it names and that the rights do not cover, even if it reads nothing of that. */
+    void require(Rights rights) {
+        rules.forEach(rule -> rule.apply(rights).ifPresent(denial -> {
+            throw denial;
+        }));
     }
 
     List<ScanRequest> requests(Binding binding) {

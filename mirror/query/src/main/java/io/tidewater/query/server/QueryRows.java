@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param announce tells the client the result's position
  * @param changes takes effect with the first row
- * @param checkStyle throws if the session has come to want the rows otherwise than they were computed
+ * @param checkStyle throws if the session has come to want the rows otherwise than they were computed, or may no longer have them
  * @param onClose takes the query off the list of running ones
  */
 record QueryRows(

@@ -25,7 +25,8 @@ import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SourceIdentifiers;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceServer;
 import java.time.Duration;
@@ -36,7 +37,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one session's queries through their steps: find the position, translate, check grants, bind and compute. */
@@ -49,7 +49,7 @@ final class QueryRunner implements AutoCloseable {
     private final SessionReads reads;
     private final SessionConventions conventions;
     private final DescriptionGate description;
-    private final Supplier<Grants> grants;
+    private final SessionRights rights;
     private final Activity.Entry activity;
     private Instant messageArrival = Instant.EPOCH;
     private Instant transactionStart = Instant.EPOCH;
@@ -60,12 +60,12 @@ final class QueryRunner implements AutoCloseable {
         this.client = client;
         this.reads = reads;
         environment = shared.context().environment();
-        grants = shared.users().grantsOf(client.user());
+        rights = new SessionRights(shared.users(), client, environment, reads::checkWanted);
         conventions = new SessionConventions(
-                client, Description.isAwaited(shared.context().config()));
+                client, Description.isAwaited(shared.context().config()), rights::startingSettings);
         description = new DescriptionGate(shared.context(), reads);
         description.awaitFirstSnapshot();
-        reads.latest().ifPresent(snapshot -> conventions.follow(snapshot.database()));
+        reads.latest().ifPresent(this::follow);
         activity = shared.activity().register(client, environment.now());
     }
 
@@ -88,7 +88,7 @@ final class QueryRunner implements AutoCloseable {
     }
 
     void settleDefaults() {
-        conventions.follow(described(reads.latest()).database());
+        follow(described(reads.latest()));
     }
 
     SourceServer sourceServer() {
@@ -99,8 +99,12 @@ final class QueryRunner implements AutoCloseable {
         return atHand.filter(it -> !description.holdsBack(it, "")).orElseGet(() -> description.await(""));
     }
 
-    /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
     PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
+        return rights.patiently(() -> describe(statement, query, declaredTypes));
+    }
+
+    /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
+    private PreparedQuery describe(String statement, String query, List<PgType> declaredTypes) {
         Optional<Snapshot> likely = reads.likely();
         List<Integer> oids = PreparedQuery.oids(declaredTypes);
         try {
@@ -140,12 +144,8 @@ final class QueryRunner implements AutoCloseable {
     }
 
     QueryRows run(PreparedQuery query, Values parameters) {
-        QueryRows rows = execute(
-                query,
-                parameters,
-                true,
-                run -> compute(run, styleCheck(query, run.plan().namespace())),
-                QueryRows::close);
+        QueryRows rows =
+                execute(query, parameters, true, run -> compute(run, fetchCheck(query, run)), QueryRows::close);
         query.ranWith(rows.fields());
         return rows;
     }
@@ -196,7 +196,8 @@ final class QueryRunner implements AutoCloseable {
         });
         try {
             admitArrays(parameters);
-            T result = query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard, query.isBrief());
+            T result = rights.patiently(
+                    () -> query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard, query.isBrief()));
             if (!query.readsOnlyNodeState()) {
                 conventions.noteRead();
             }
@@ -220,9 +221,15 @@ final class QueryRunner implements AutoCloseable {
         client.needMemory(characters * BYTES_PER_ARRAY_CHARACTER);
     }
 
-    /** Takes the names and the defaults that hold at a snapshot. */
+    private void follow(Snapshot snapshot) {
+        conventions.follow(
+                snapshot.database(), rights.access(Optional.of(snapshot)).orElse(SourceAccess.NONE));
+    }
+
+    /** Takes the names and the defaults that hold at a snapshot, and the newest rights. */
     private RelationNamespace enter(Optional<Snapshot> snapshot) {
-        snapshot.map(Snapshot::database).ifPresent(conventions::follow);
+        snapshot.ifPresent(this::follow);
+        conventions.take(rights.at(snapshot));
         return snapshot.map(shared.translations()::namespace).orElse(RelationNamespace.EMPTY);
     }
 
@@ -245,7 +252,7 @@ final class QueryRunner implements AutoCloseable {
         if (!literals.equals(meaning.conventions().times())
                 && meaning.generation() == before.meaning().generation()
                 && meaning.path().equals(before.meaning().path())) {
-            var mixed = new Meaning(meaning.conventions().withLiterals(literals), meaning.path(), meaning.generation());
+            Meaning mixed = meaning.with(meaning.conventions().withLiterals(literals));
             Translated kept = translate(namespace, query.query(), query.parameterOids(), mixed);
             if (kept.plan().readsSameTablesAs(before.translated().plan())) {
                 return kept;
@@ -265,10 +272,12 @@ final class QueryRunner implements AutoCloseable {
             return QueryEngine.work(
                     reads::checkWanted, () -> shared.translations().translate(namespace, request));
         } catch (PgException e) {
-            if (e.state() != SqlState.QUERY_CANCELED && !grants.get().owner()) {
+            if (e.state() != SqlState.QUERY_CANCELED
+                    && !meaning.rights().grants().owner()) {
                 // The error may tell of a table without a grant. Translations are shared, so only now is one made that
                 // knows the user.
-                Catalog guarded = namespace.catalog(client.database(), meaning.path(), this::require);
+                Catalog guarded = namespace.guardedCatalog(
+                        client.database(), meaning.path(), meaning.rights(), meaning.appliesPolicies());
                 var _ = QueryEngine.work(
                         reads::checkWanted,
                         () -> Translator.translate(new Translator.Request(
@@ -280,26 +289,36 @@ final class QueryRunner implements AutoCloseable {
 
     private Translator.Request request(RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
         return new Translator.Request(
-                query, oids, meaning.conventions(), namespace.catalog(client.database(), meaning.path()));
+                query, oids, meaning.conventions(), meaning.catalog(namespace, client.database()));
     }
 
     @CanIgnoreReturnValue
-    private Grants authorize(QueryPlan plan) {
-        return require(plan::denial);
+    private Rights authorize(QueryPlan plan) {
+        Rights held = conventions.meaning().rights();
+        plan.require(held);
+        return held;
     }
 
-    /** Asks the store before it refuses, so that a grant works as soon as it is made. */
-    @CanIgnoreReturnValue
-    private Grants require(Function<Grants, Optional<PgException>> rule) {
-        if (rule.apply(grants.get()).isPresent()) {
-            shared.users().refresh();
-        }
-        Grants current = grants.get();
-        Optional<PgException> denial = rule.apply(current);
-        if (denial.isPresent()) {
-            throw denial.get();
-        }
-        return current;
+    /** What must still hold whenever the client takes rows. */
+    private Runnable fetchCheck(PreparedQuery query, BoundQuery run) {
+        Runnable style = styleCheck(query, run.plan().namespace());
+        Meaning computed = conventions.meaning();
+        Runnable stillAllowed =
+                rights.watch(Optional.ofNullable(run.scope().snapshotIfRead()), computed.rights(), now -> {
+                    run.plan().require(now);
+                    Function<Meaning, Translator.Request> asked =
+                            meaning -> request(run.plan().namespace(), query.query(), query.parameterOids(), meaning);
+                    if (!Translator.agree(asked.apply(computed), asked.apply(computed.with(now)))) {
+                        throw new PgException(
+                                        SqlState.INSUFFICIENT_PRIVILEGE,
+                                        "permission denied: a policy has changed since the query began")
+                                .withHint("Run it again.");
+                    }
+                });
+        return () -> {
+            style.run();
+            stillAllowed.run();
+        };
     }
 
     /** Rows are computed ahead, where PostgreSQL computes and prints each under the settings of the moment that it is fetched. */
@@ -310,8 +329,8 @@ final class QueryRunner implements AutoCloseable {
         return () -> {
             Meaning now = conventions.meaning();
             if (now != accepted[0] && !now.conventions().equals(accepted[0].conventions())) {
-                var later = new Meaning(
-                        now.conventions().withLiterals(computed.conventions().literals()), computed.path(), 0);
+                Meaning later = computed.with(
+                        now.conventions().withLiterals(computed.conventions().literals()));
                 if (!Translator.agree(
                         request(namespace, query.query(), query.parameterOids(), computed),
                         request(namespace, query.query(), query.parameterOids(), later))) {

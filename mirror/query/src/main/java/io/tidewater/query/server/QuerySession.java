@@ -60,6 +60,11 @@ final class QuerySession implements Session {
 
     @Override
     public Statement prepare(String sql, List<PgType> declaredTypes) {
+        return SettingCalls.prepare(sql, declaredTypes, client.settings(), runner::settleDefaults)
+                .orElseGet(() -> prepareCommand(sql, declaredTypes));
+    }
+
+    private Statement prepareCommand(String sql, List<PgType> declaredTypes) {
         return switch (Command.parse(sql)) {
             case Command.Select(String query) -> {
                 PreparedQuery prepared = runner.prepare(sql, query, declaredTypes);
@@ -99,7 +104,10 @@ final class QuerySession implements Session {
 
     private Result select(PreparedQuery query, Values values) {
         long startNanos = shared.context().environment().nanoTime();
-        dumpWarnings.sendFor(query.reading().translated().plan(), client, shared.users());
+        dumpWarnings.sendFor(
+                query.reading().translated().plan(),
+                client,
+                () -> query.reading().meaning().rights());
         Result rows = runner.run(query, values).started();
         if (query.reading().translated().isRepeatable()) {
             shared.workload().note(client, query.query(), values, startNanos);

@@ -1,19 +1,25 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
+import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.SourceIdentifiers;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.SourceZones;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +29,30 @@ import org.jspecify.annotations.Nullable;
  * with its first read, since only that has a proven position.
  */
 final class SessionConventions {
-    /** @param generation counts the defaults that the session has inherited before it began */
-    record Meaning(Conventions conventions, SearchPath path, int generation) {}
+    /**
+     * @param appliesPolicies the setting {@code row_security}
+     * @param generation counts the defaults that the session has inherited before it began
+     */
+    record Meaning(Conventions conventions, SearchPath path, Rights rights, boolean appliesPolicies, int generation) {
+        Meaning with(Conventions others) {
+            return new Meaning(others, path, rights, appliesPolicies, generation);
+        }
+
+        Meaning with(Rights others) {
+            return new Meaning(conventions, path, others, appliesPolicies, generation);
+        }
+
+        Catalog catalog(RelationNamespace namespace, String database) {
+            return namespace.catalog(database, path, rights, appliesPolicies);
+        }
+    }
 
     private final Client client;
+    private final Function<SourceAccess, Map<String, String>> startingSettings;
     private final Predicate<Attributes> isAwaited;
     private Attributes followed = Attributes.NONE;
+    private SourceAccess access = SourceAccess.NONE;
+    private Rights rights = Rights.OWNER;
     private String role;
     private @Nullable Map<String, String> overrides;
     private boolean begun;
@@ -37,30 +61,49 @@ final class SessionConventions {
     private SessionSettings.@Nullable State parsed;
     private @Nullable Meaning meaning;
 
-    /** @param isAwaited tells by a database's attributes whether its defaults are still to come */
-    SessionConventions(Client client, Predicate<Attributes> isAwaited) {
+    /**
+     * @param isAwaited tells by a database's attributes whether its defaults are still to come
+     * @param startingSettings gives the user's further defaults
+     */
+    SessionConventions(
+            Client client,
+            Predicate<Attributes> isAwaited,
+            Function<SourceAccess, Map<String, String>> startingSettings) {
+        this.startingSettings = startingSettings;
         this.client = client;
         this.isAwaited = isAwaited;
         client.settings().markProvisional(isAwaited.test(followed));
         role = client.user();
     }
 
-    void follow(Attributes database) {
-        if (database.equals(followed)) {
+    @SuppressWarnings("ReferenceEquality") // A record is one object until it changes.
+    void follow(Attributes database, SourceAccess newest) {
+        if (database.equals(followed) && (begun || newest == access)) {
             followed = database; // The next comparison is then by identity.
             return;
         }
         followed = database;
+        access = newest;
         client.settings().markProvisional(isAwaited.test(database));
         SessionDefaults.of(database).ifPresent(defaults -> {
             role = client.user().equals(ClusterConfig.OWNER) ? defaults.owner() : client.user();
             if (!begun || overrides == null) {
-                overrides = defaults.overridesFor(role);
+                overrides = new HashMap<>(defaults.overridesFor(role));
+                overrides.putAll(startingSettings.apply(newest));
                 generation++;
             }
             client.settings().inherit(defaults.server(), overrides, SourceZones.of(database));
             meaning = null;
         });
+    }
+
+    /** Those that the next statement has. */
+    @SuppressWarnings("ReferenceEquality") // They are one object until they change.
+    void take(Rights now) {
+        if (now != rights) {
+            rights = now;
+            parsed = null;
+        }
     }
 
     void noteRead() {
@@ -80,14 +123,26 @@ final class SessionConventions {
                 }
             }
             var times = new Conventions.Times(parsed.zone(), parsed.inputStyle());
-            meaning = new Meaning(
+            var now = new Meaning(
                     new Conventions(times, times, Map.copyOf(unfollowed), DumpWarnings.isDump(client)),
                     SearchPath.parse(
                             settings.get(Convention.SEARCH_PATH.setting()),
-                            SourceRole.of(followed, role),
+                            searcher(),
                             SourceIdentifiers.rulesOf(SourceServer.of(followed))),
+                    rights,
+                    settings.getBoolean("row_security"),
                     generation);
+            // A pool may set the same values in each transaction.
+            meaning = meaning != null && meaning.equals(now) ? meaning : now;
         }
         return meaning;
+    }
+
+    /** What the search path goes by. The owner's is that of the role which the mirror connects as. */
+    private SourceRole searcher() {
+        return rights.role()
+                .filter(_ -> !rights.grants().owner())
+                .map(taken -> new SourceRole(taken.role().name(), taken.closedSchemas()))
+                .orElseGet(() -> SourceRole.of(followed, role));
     }
 }

@@ -27,7 +27,10 @@ final class SettingChanges {
     }
 
     String asIfApplied(Supplier<String> reader) {
-        SessionSettings.State before = settings.state();
+        if (changes.isEmpty()) {
+            return reader.get();
+        }
+        SessionSettings.Saved before = settings.save();
         try {
             make();
             return reader.get();

@@ -8,12 +8,13 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.CatalogRows;
+import io.tidewater.query.system.PrivilegeRows;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.StatusRows;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -27,12 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What one statement sees besides mirrored rows: the system tables, and the functions that its session computes. */
 final class StatementScope {
-    private static final long OWNER_OID = 10;
     private static final Duration SLEEP_STEP = Duration.ofMillis(5);
 
     private final Shared shared;
     private final Client client;
-    private final Grants grants;
+    private final Rights rights;
     private final RelationNamespace namespace;
     private final Supplier<SearchPath> searchPath;
     private final SessionReads reads;
@@ -44,14 +44,14 @@ final class StatementScope {
     StatementScope(
             Shared shared,
             Client client,
-            Grants grants,
+            Rights rights,
             RelationNamespace namespace,
             Supplier<SearchPath> searchPath,
             @Nullable Snapshot snapshot,
             SessionReads reads) {
         this.shared = shared;
         this.client = client;
-        this.grants = grants;
+        this.rights = rights;
         this.namespace = namespace;
         this.searchPath = searchPath;
         this.snapshot = snapshot;
@@ -96,26 +96,22 @@ final class StatementScope {
     private SystemRows fill(Relation.Table table) {
         var rows = new SystemRows(table);
         switch (table.name()) {
-            case "status" -> StatusRows.status(shared.status().get(), grants, rows);
-            case "nodes" -> StatusRows.nodes(shared.status().get(), grants, rows);
+            case "status" -> StatusRows.status(shared.status().get(), rights.grants(), rows);
+            case "nodes" -> StatusRows.nodes(shared.status().get(), rights.grants(), rows);
             case "shapes" -> shared.maintained().list(client, rows);
-            case "indexes" -> StatusRows.indexes(snapshot(), grants, rows);
-            case "views" -> StatusRows.views(namespace, grants, rows);
-            case "tables" -> StatusRows.tables(snapshot(), grants, rows);
+            case "indexes" -> StatusRows.indexes(snapshot(), rights, rows);
+            case "views" -> StatusRows.views(namespace, rights, rows);
+            case "tables" -> StatusRows.tables(snapshot(), rights, rows);
             case "pg_stat_activity" -> shared.activity().list(client, rows);
             case "pg_settings" ->
                 client.settings()
                         .all()
                         .forEach((name, value) -> rows.add().with("name", name).with("setting", value));
-            case "pg_roles" -> {
-                List<String> names = shared.users().names();
-                for (int i = 0; i < names.size(); i++) {
-                    rows.add().with("oid", OWNER_OID + i).with("rolname", names.get(i));
-                }
-            }
-            case "tidewater_sizes" -> new CatalogRows(namespace, grants, searchPath()).fillSizes(snapshot(), rows);
+            case "pg_roles" ->
+                new PrivilegeRows(namespace, rights).addRoles(shared.users().names(), rows);
+            case "tidewater_sizes" -> new CatalogRows(namespace, rights, searchPath()).fillSizes(snapshot(), rows);
             default -> {
-                var catalog = new CatalogRows(namespace, grants, searchPath());
+                var catalog = new CatalogRows(namespace, rights, searchPath());
                 if (DumpWarnings.isDump(client)) {
                     catalog.fillForDump(table.name(), rows);
                 } else {
@@ -161,7 +157,8 @@ final class StatementScope {
             case "tidewater_commit_time" -> snapshot().commitTime().orElse(null);
             case "version" -> "PostgreSQL " + settings.get("server_version");
             case "current_database", "current_catalog" -> client.database();
-            case "current_user", "current_role", "session_user", "user" -> client.user();
+            case "session_user" -> client.user();
+            case "current_user", "current_role", "user" -> currentUser();
             case "current_schema" ->
                 existing(searchPath().schemas()).stream().findFirst().orElse(null);
             case "current_schemas" ->
@@ -177,7 +174,7 @@ final class StatementScope {
                         isTrue(arguments.get(2)));
 
             case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
-            case "#user_types" -> new CatalogRows(namespace, grants, searchPath()).typeDirectory();
+            case "#user_types" -> new CatalogRows(namespace, rights, searchPath()).typeDirectory();
             case "pg_backend_pid" -> client.processId();
             case "pg_cancel_backend" ->
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);
@@ -185,6 +182,11 @@ final class StatementScope {
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::terminate);
             default -> throw new IllegalArgumentException("Nothing computes the function " + function);
         };
+    }
+
+    private String currentUser() {
+        String role = changes.asIfApplied(client.settings()::role);
+        return role.equals(SessionSettings.NO_ROLE) ? client.user() : role;
     }
 
     private @Nullable String setting(String name, boolean missingOk) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Settings;
+import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
 import io.tidewater.objects.StoreException;
 import io.tidewater.pgsql.PgException;
@@ -12,6 +13,7 @@ import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.access.User;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +45,8 @@ public final class Users {
     private final Standstill standstill;
     private final Duration timeout;
     private final AtomicLong trustedUntilNanos;
+    private final NewestAccess access;
+    private final AtomicLong looks = new AtomicLong();
     private volatile boolean everRead;
 
     public Users(String ownerPassword, AccessStore store, Mirror mirror, Environment environment, Duration timeout) {
@@ -52,6 +56,19 @@ public final class Users {
         this.trustedUntilNanos = new AtomicLong(environment.nanoTime());
         this.owner = ScramVerifier.forPassword(ownerPassword);
         this.store = store;
+        access = new NewestAccess(() -> mirror.latest(Database.LIVE)
+                .map(live -> new NewestAccess.Live(
+                        new NewestAccess.At(live.position(), live.database()), mirror.followsMetalog())));
+    }
+
+    /** What the source says of who may read what. */
+    public NewestAccess access() {
+        return access;
+    }
+
+    /** Rises about once a second, and then results that are still open check their rights again. */
+    long looks() {
+        return looks.get();
     }
 
     /** Looks for changes to the users. */
@@ -72,6 +89,7 @@ public final class Users {
         } catch (RuntimeException e) {
             LOG.warn("The stored users are unreadable: {}", e.getMessage());
         }
+        looks.incrementAndGet();
     }
 
     /** Looks for changes on behalf of a client. */

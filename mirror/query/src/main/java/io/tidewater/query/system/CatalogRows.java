@@ -8,7 +8,7 @@ import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.Generation;
@@ -57,23 +57,25 @@ public final class CatalogRows {
             long oid, String schema, String name, char kind, boolean indexed, List<CatalogColumn> columns) {}
 
     private final RelationNamespace namespace;
+    private final Rights rights;
     private final SearchPath path;
     private final List<TableSchema> tables;
     private final List<TableSchema> feeds;
     private final List<SourceView> views;
     private final Supplier<KeyNames> keyNames;
 
-    public CatalogRows(RelationNamespace namespace, Grants grants, SearchPath path) {
+    public CatalogRows(RelationNamespace namespace, Rights rights, SearchPath path) {
+        this.rights = rights;
         this.namespace = namespace;
         this.path = path;
         tables = namespace.tables().stream()
-                .filter(table -> grants.covers(table))
+                .filter(table -> rights.allows(table, Rights.Use.QUERY))
                 .toList();
         feeds = namespace.tables().stream()
-                .filter(table -> grants.covers(table, true))
+                .filter(table -> rights.allows(table, Rights.Use.FEED))
                 .toList();
         views = namespace.views().all().stream()
-                .filter(view -> namespace.views().isGranted(view, grants))
+                .filter(view -> namespace.views().isGranted(view, rights))
                 .toList();
         keyNames = Suppliers.memoize(() -> new KeyNames(
                 tables,
@@ -123,13 +125,15 @@ public final class CatalogRows {
                 views.forEach(view -> out.add()
                         .with("id", view.id())
                         .with("schema", view.heading().namespace())
-                        .with("name", view.heading().name())
-                        .with("restricted", namespace.views().restriction(view).isPresent()));
+                        .with("name", view.heading().name()));
             case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
             case "tidewater_visible" ->
                 entries().stream()
                         .filter(this::isVisible)
                         .forEach(entry -> out.add().with("oid", entry.oid()));
+            case "tidewater_partial" -> new PrivilegeRows(namespace, rights).addPartialRelations(out);
+            case "tidewater_closed_schemas" -> new PrivilegeRows(namespace, rights).addClosedSchemas(out);
+            case "tidewater_memberships" -> new PrivilegeRows(namespace, rights).addMemberships(out);
             case "pg_extension" -> OwnExtension.describe(out);
             case "pg_depend" -> {
                 addOwnObjects(out);
@@ -255,12 +259,16 @@ public final class CatalogRows {
                 .toList();
     }
 
-    /** The bytes of each table's target files. */
+    /** The bytes of each table's target files, unless they would tell of what the user may not read. */
     public void fillSizes(Snapshot snapshot, SystemRows out) {
         for (TableSchema table : tables) {
             out.add()
                     .with("oid", Part.TABLE.oid(table))
-                    .with("bytes", snapshot.summary(table.id()).targetBytes());
+                    .with(
+                            "bytes",
+                            rights.allows(table, Rights.Use.WHOLE)
+                                    ? snapshot.summary(table.id()).targetBytes()
+                                    : null);
         }
     }
 

@@ -4,8 +4,7 @@ import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -17,6 +16,7 @@ import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,16 +32,11 @@ public record Mirrored(TableSchema schema, boolean feed) {
         return feed ? ChangeColumns.of(schema) : schema.sourceColumns();
     }
 
-    /** The error for grants that do not cover it. */
-    Optional<PgException> denial(Grants grants) {
-        return grants.covers(schema, feed)
-                ? Optional.empty()
-                : Optional.of(new PgException(
-                        SqlState.INSUFFICIENT_PRIVILEGE,
-                        "permission denied for table " + name()
-                                + Grants.restriction(schema)
-                                        .map(": it has %s at the source, and needs a grant by name"::formatted)
-                                        .orElse("")));
+    /** Gives the error for rights that do not cover it. */
+    Function<Rights, Optional<PgException>> rule() {
+        Rights.Target target = Rights.Target.of(schema);
+        return rights -> rights.denial(target, feed ? Rights.Use.FEED : Rights.Use.QUERY)
+                .map(denial -> Denials.of(denial, "table " + name()));
     }
 
     boolean isPartitioned() {

@@ -8,6 +8,9 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.RelationAccess;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
@@ -22,6 +25,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The source's views, each tied to the present names of what it reads. */
@@ -61,35 +66,41 @@ public final class MirroredViews {
         return Optional.ofNullable(tables.get(oid));
     }
 
-    boolean isGranted(SourceView view, Grants grants) {
-        return grants.covers(view, restriction(view).isPresent());
+    boolean isGranted(SourceView view, Rights rights) {
+        return denial(view, rights).isEmpty();
     }
 
-    /** The error for a view that the grants do not cover. */
-    Optional<PgException> denial(SourceView view, Grants grants) {
-
-        return isGranted(view, grants)
+    /** The error for a view that the rights do not cover. */
+    Optional<PgException> denial(SourceView view, Rights rights) {
+        return rights.grants().owner()
                 ? Optional.empty()
-                : Optional.of(new PgException(
-                        SqlState.INSUFFICIENT_PRIVILEGE,
-                        "permission denied for view " + view.heading().name()
-                                + restriction(view)
-                                        .map(
-                                                ": there are %s on it or behind it, so it needs a grant by name"
-                                                        ::formatted)
-                                        .orElse("")));
+                : rights.denial(target(view, rights.access()), Rights.Use.QUERY)
+                        .map(denial ->
+                                Denials.of(denial, "view " + view.heading().name()));
     }
 
-    /** As {@link Grants#restriction}, of the view or of anything that it reads. */
-    Optional<String> restriction(SourceView view) {
+    Rights.Target target(SourceView view, SourceAccess access) {
+        return new Rights.Target(
+                view.id(), view.heading().namespace(), Optional.of(view.oid()), restriction(view, access));
+    }
+
+    /** The present names of the columns of a table or view, by their numbers at the source. */
+    Map<Integer, String> columnNames(long oid) {
+        return names(oid).orElseThrow().columns();
+    }
+
+    /** As {@link Rights#restriction}, of the view or of anything that it reads. */
+    Optional<String> restriction(SourceView view, SourceAccess access) {
         Set<Long> seen = new HashSet<>(Set.of(view.oid()));
         for (Deque<Long> next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
             long oid = next.pop();
             SourceView inner = byOid.get(oid);
-            Optional<String> found = inner == null
-                    ? table(oid).flatMap(Grants::restriction)
-                    : Optional.of("column privileges")
-                            .filter(_ -> inner.heading().columnPrivileges());
+            Optional<String> found = access.relation(oid)
+                    .flatMap(RelationAccess::restriction)
+                    .or(() -> inner == null
+                            ? table(oid).flatMap(Grants::restriction)
+                            : Optional.of("column privileges")
+                                    .filter(_ -> inner.heading().columnPrivileges()));
             if (found.isPresent()) {
                 return found;
             }
@@ -168,25 +179,20 @@ public final class MirroredViews {
     }
 
     private Relation.Bound bind(SourceView view, SourceView.Input input) {
+        return bind(input, reason -> refusal(view, reason), () -> outdated(view));
+    }
+
+    /** Ties an input of a text that the source has printed to its present names. */
+    Relation.Bound bind(SourceView.Input input, Function<String, PgException> refusal, Supplier<PgException> outdated) {
         Names now = names(input.oid())
-                .orElseThrow(() -> refusal(
-                        view, "it reads %s.%s, which is not mirrored".formatted(input.namespace(), input.name())));
+                .orElseThrow(() -> refusal.apply(
+                        "it reads %s.%s, which is not mirrored".formatted(input.namespace(), input.name())));
         // The query finds its input by this name, and so might get the other's rows.
         if (takenNames.count(now.relation()) > 1) {
-            throw outdated(view);
-        }
-        // The policies that hold are those of the view's owner, and the mirror has every row.
-        if (table(input.oid())
-                .flatMap(Grants::restriction)
-                .filter("row security"::equals)
-                .isPresent()) {
-            throw refusal(
-                    view,
-                    "it reads %s, which has row security"
-                            .formatted(now.relation().name()));
+            throw outdated.get();
         }
         Map<Integer, String> columns = now.columns();
-        requireColumns(view, input, columns);
+        requireColumns(input, columns, refusal, outdated);
         return new Relation.Bound(
                 new Relation.Name(input.namespace(), input.name()),
                 now.relation(),
@@ -196,7 +202,11 @@ public final class MirroredViews {
                         .toList());
     }
 
-    private void requireColumns(SourceView view, SourceView.Input input, Map<Integer, String> present) {
+    private void requireColumns(
+            SourceView.Input input,
+            Map<Integer, String> present,
+            Function<String, PgException> refusal,
+            Supplier<PgException> outdated) {
         Map<Integer, String> all = new HashMap<>(present);
         table(input.oid())
                 .ifPresent(table -> new Mirrored(table, false)
@@ -205,12 +215,11 @@ public final class MirroredViews {
         if (input.whole()
                 && !all.equals(input.columns().stream()
                         .collect(Collectors.toMap(SourceView.InputColumn::number, SourceView.InputColumn::name)))) {
-            throw outdated(view);
+            throw outdated.get();
         }
         for (SourceView.InputColumn column : input.columns()) {
             if (column.used() && !present.containsKey(column.number())) {
-                throw refusal(
-                        view,
+                throw refusal.apply(
                         "it reads the column %s.%s, which is not mirrored".formatted(input.name(), column.name()));
             }
         }

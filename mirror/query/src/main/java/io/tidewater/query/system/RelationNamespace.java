@@ -1,9 +1,11 @@
 package io.tidewater.query.system;
 
 import com.google.common.base.Suppliers;
+import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.RowSecurity;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.SqlType;
@@ -15,7 +17,8 @@ import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.type.PrintedType;
-import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.FormerLabels;
@@ -28,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -60,15 +62,63 @@ public final class RelationNamespace {
             RelationNamespace namespace,
             String database,
             SearchPath path,
-            @Nullable Consumer<Function<Grants, Optional<PgException>>> guard)
+            Rights rights,
+            boolean appliesPolicies,
+            boolean checksGrants)
             implements Catalog {
         @Override
         public void requireGrant(@Nullable String schema, String name) {
-            if (guard != null) {
+            if (checksGrants) {
                 Optional.ofNullable(schema)
                         .or(() -> namespace.schemaOf(name, path))
-                        .ifPresent(found -> guard.accept(namespace.rule(found, name)));
+                        .flatMap(found -> namespace.rule(found, name).apply(rights))
+                        .ifPresent(denial -> {
+                            throw denial;
+                        });
             }
+        }
+
+        @Override
+        public void requireSchema(@Nullable String schema, String name, Actor actor) {
+            if (actor.equals(Actor.SESSION) && rights.grants().asSource()) {
+                Optional.ofNullable(schema)
+                        .or(() -> namespace.schemaOf(name, path))
+                        .ifPresent(found -> guard().requireSchema(new QualifiedName(found, name), schema != null));
+            }
+        }
+
+        @Override
+        public Actor ownerOf(Relation.SourceView view) {
+            return guard().ownerOf(view);
+        }
+
+        @Override
+        public Optional<RowSecurity> rowSecurity(Relation.Table table, Actor actor) {
+            return guard().rowSecurity(table, actor);
+        }
+
+        @Override
+        public Set<String> closedColumns(Relation relation, Actor actor) {
+            return guard().closedColumns(relation, actor);
+        }
+
+        @Override
+        public void requireExecute(long function, String name, Actor caller) {
+            guard().requireExecute(function, name, caller);
+        }
+
+        @Override
+        public Actor ownerOfFunction(long function) {
+            return guard().ownerOfFunction(function);
+        }
+
+        @Override
+        public boolean needsGrantsInDefiners() {
+            return !rights.grants().asSource();
+        }
+
+        private SourceGuard guard() {
+            return new SourceGuard(namespace, rights);
         }
 
         @Override
@@ -228,24 +278,39 @@ public final class RelationNamespace {
         return relation.equals(SystemSchema.INSTANCE.relation(name)) ? null : mirrored.get(name);
     }
 
-    /** Equal for equal arguments. */
+    /** As the owner sees it. */
     public Catalog catalog(String databaseName, SearchPath path) {
-        return new View(this, databaseName, path, null);
+        return catalog(databaseName, path, Rights.OWNER, true);
     }
 
-    /** @param guard gets the {@link #rule} of each relation before anything is learned of that, and throws if it is not met */
-    public Catalog catalog(
-            String databaseName, SearchPath path, Consumer<Function<Grants, Optional<PgException>>> guard) {
-        return new View(this, databaseName, path, guard);
+    /**
+     * Equal for users who differ only in their grants, which each {@link #rule} checks afterwards.
+     *
+     * @param appliesPolicies the setting {@code row_security}
+     */
+    public Catalog catalog(String databaseName, SearchPath path, Rights rights, boolean appliesPolicies) {
+        return new View(this, databaseName, path, rights.withoutGrants(), appliesPolicies, false);
     }
 
-    /** Gives the error for grants that do not cover the table, feed or view of this name. */
-    public Function<Grants, Optional<PgException>> rule(String schema, String name) {
+    /** One that checks the {@link #rule} of each relation before anything is learned of that. */
+    public Catalog guardedCatalog(String databaseName, SearchPath path, Rights rights, boolean appliesPolicies) {
+        return new View(this, databaseName, path, rights, appliesPolicies, true);
+    }
+
+    /** Gives the error for rights that do not cover the table, feed or view of this name. */
+    public Function<Rights, Optional<PgException>> rule(String schema, String name) {
         var qualified = new QualifiedName(schema, name);
         Mirrored table = mirrored.get(qualified);
         return table != null
-                ? table::denial
-                : grants -> views.find(qualified).flatMap(view -> views.denial(view, grants));
+                ? table.rule()
+                : rights -> views.find(qualified).flatMap(view -> views.denial(view, rights));
+    }
+
+    /** The table or view of this name, or the table whose feed it is. */
+    Optional<Rights.Target> target(QualifiedName name, SourceAccess access) {
+        return Optional.ofNullable(mirrored.get(name))
+                .map(table -> Rights.Target.of(table.schema()))
+                .or(() -> views.find(name).map(view -> views.target(view, access)));
     }
 
     /** The first schema on the path that has a type of this name, which may be that of a relation's rows. */

@@ -7,6 +7,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -58,10 +59,10 @@ public final class StatusRows {
                 : List.of("There is a problem that only the owner may read.");
     }
 
-    public static void indexes(Snapshot snapshot, Grants grants, SystemRows out) {
+    public static void indexes(Snapshot snapshot, Rights rights, SystemRows out) {
         for (TableSchema table : snapshot.tables()) {
             snapshot.target(table.id())
-                    .filter(_ -> grants.covers(table))
+                    .filter(_ -> rights.allows(table, Rights.Use.WHOLE))
                     .ifPresent(target -> target.indexes().values().stream()
                             .filter(index -> index.definition().fits(table))
                             .forEach(index -> index(table, target, index, out)));
@@ -89,37 +90,42 @@ public final class StatusRows {
                 .with("bytes", index.bytes());
     }
 
-    public static void views(RelationNamespace namespace, Grants grants, SystemRows out) {
+    public static void views(RelationNamespace namespace, Rights rights, SystemRows out) {
         MirroredViews views = namespace.views();
         for (SourceView view : views.all()) {
-            if (views.isGranted(view, grants)) {
+            if (views.isGranted(view, rights)) {
                 out.add()
                         .with("schema", view.heading().namespace())
                         .with("name", view.heading().name())
                         .with("id", view.id())
-                        .with("restriction", views.restriction(view).orElse(null))
+                        .with(
+                                "restriction",
+                                views.restriction(view, rights.access()).orElse(null))
                         .with(
                                 "problem",
-                                Work.briefly(() -> problem(namespace, view.heading()))
+                                Work.briefly(() -> problem(namespace, view.heading(), rights))
                                         .orElse(null));
             }
         }
     }
 
-    private static Optional<String> problem(RelationNamespace namespace, SourceView.Heading view) {
+    private static Optional<String> problem(RelationNamespace namespace, SourceView.Heading view, Rights rights) {
         try {
             String sql = "SELECT count(*) FROM %s.%s"
                     .formatted(Quoting.identifier(view.namespace()), Quoting.identifier(view.name()));
-            var _ = Translator.translate(sql, List.of(), ZoneOffset.UTC, namespace.catalog("", SearchPath.EMPTY));
+            var _ = Translator.translate(
+                    sql, List.of(), ZoneOffset.UTC, namespace.guardedCatalog("", SearchPath.EMPTY, rights, true));
             return Optional.empty();
         } catch (PgException e) {
             return Optional.ofNullable(e.getMessage());
         }
     }
 
-    public static void tables(Snapshot snapshot, Grants grants, SystemRows out) {
+    public static void tables(Snapshot snapshot, Rights rights, SystemRows out) {
         for (TableSchema table : snapshot.tables()) {
-            if (!grants.coversTableOrFeed(table)) {
+            Rights.Target target = Rights.Target.of(table);
+            boolean mayCount = rights.allows(target, Rights.Use.WHOLE) || rights.allows(target, Rights.Use.FEED);
+            if (!mayCount && !rights.allows(target, Rights.Use.QUERY)) {
                 continue;
             }
             Snapshot.TableSummary summary = snapshot.summary(table.id());
@@ -128,11 +134,11 @@ public final class StatusRows {
                     .with("name", table.name())
                     .with("id", table.id())
                     .with("first_id", Grants.firstId(table))
-                    .with("restriction", Grants.restriction(table).orElse(null))
-                    .with("target_files", summary.targetFiles())
-                    .with("target_rows", summary.targetRows())
-                    .with("target_bytes", summary.targetBytes())
-                    .with("pending_rows", summary.pendingRows())
+                    .with("restriction", rights.restriction(target).orElse(null))
+                    .with("target_files", mayCount ? summary.targetFiles() : null)
+                    .with("target_rows", mayCount ? summary.targetRows() : null)
+                    .with("target_bytes", mayCount ? summary.targetBytes() : null)
+                    .with("pending_rows", mayCount ? summary.pendingRows() : null)
                     .with("oldest_position", summary.feedAfter().value() + 1);
         }
     }

@@ -107,7 +107,16 @@ FROM
   LEFT JOIN pg_catalog.tidewater_generations g ON g.relation = a.attrelid
   AND g.number = a.attnum
 WHERE
-  c.relkind <> 'i';
+  c.relkind <> 'i'
+  AND NOT EXISTS (
+    SELECT
+    FROM
+      pg_catalog.tidewater_partial p
+    WHERE
+      p.relation = a.attrelid
+      AND p.number = a.attnum
+      AND p.closed
+  );
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT

@@ -635,7 +635,10 @@ CREATE TABLE pg_catalog.tidewater_sizes (oid oid, bytes int8);
 
 CREATE FUNCTION pg_table_size(regclass) RETURNS int8 RETURN (
   SELECT
-    coalesce(max(bytes), 0)
+    CASE
+      WHEN count(*) = 0 THEN 0
+      ELSE max(bytes)
+    END
   FROM
     pg_catalog.tidewater_sizes
   WHERE
@@ -655,8 +658,20 @@ CREATE FUNCTION pg_database_size(name) RETURNS int8 RETURN (
 
 CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN 0;
 
+-- What the user may read only in part. Number 0 is the relation itself.
+CREATE TABLE pg_catalog.tidewater_partial (relation oid, number int2, closed bool, filtered bool);
+
+CREATE TABLE pg_catalog.tidewater_closed_schemas (name name);
+
+CREATE TABLE pg_catalog.tidewater_memberships (name name, is_member bool, inherits bool, may_set bool);
+
+CREATE FUNCTION "#own_user" (text) RETURNS bool RETURN CASE
+  WHEN $1 = current_user THEN true
+  ELSE "#fail" ('0A000', 'asking for the privileges of another user is not supported') = ''
+END;
+
 -- The catalog lists only what the user may read.
-CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN upper($2 COLLATE "C") LIKE '%SELECT%'
+CREATE FUNCTION has_any_column_privilege(regclass, text) RETURNS bool RETURN upper($2 COLLATE "C") LIKE '%SELECT%'
 AND $1::oid IN (
   SELECT
     oid
@@ -664,24 +679,82 @@ AND $1::oid IN (
     pg_catalog.pg_class
 );
 
+CREATE FUNCTION has_any_column_privilege(text, regclass, text) RETURNS bool RETURN "#own_user" ($1)
+AND has_any_column_privilege($2, $3);
+
+CREATE FUNCTION "#has_part" (regclass, int2, text) RETURNS bool RETURN has_any_column_privilege($1, $3)
+AND NOT EXISTS (
+  SELECT
+  FROM
+    pg_catalog.tidewater_partial
+  WHERE
+    relation = $1::oid
+    AND number = $2
+    AND closed
+);
+
+CREATE FUNCTION has_column_privilege(regclass, text, text) RETURNS bool RETURN has_any_column_privilege($1, $3)
+AND NOT EXISTS (
+  SELECT
+  FROM
+    pg_catalog.tidewater_partial
+    JOIN pg_catalog.pg_attribute ON attrelid = relation
+    AND attnum = number
+  WHERE
+    relation = $1::oid
+    AND attname = $2
+    AND closed
+);
+
+CREATE FUNCTION has_column_privilege(text, regclass, text, text) RETURNS bool RETURN "#own_user" ($1)
+AND has_column_privilege($2, $3, $4);
+
+CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN "#has_part" ($1, 0::int2, $2);
+
 CREATE FUNCTION has_table_privilege(text, regclass, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_table_privilege($2, $3);
 
-CREATE FUNCTION has_any_column_privilege(regclass, text) RETURNS bool RETURN has_table_privilege($1, $2);
+CREATE FUNCTION row_security_active(regclass) RETURNS bool RETURN $1::oid IN (
+  SELECT
+    relation
+  FROM
+    pg_catalog.tidewater_partial
+  WHERE
+    filtered
+);
 
-CREATE FUNCTION has_any_column_privilege(text, regclass, text) RETURNS bool RETURN has_table_privilege($1, $2, $3);
-
-CREATE FUNCTION has_column_privilege(regclass, text, text) RETURNS bool RETURN has_table_privilege($1, $3);
+CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2 COLLATE "C") = 'USAGE'
+AND $1 NOT IN (
+  SELECT
+    name::text
+  FROM
+    pg_catalog.tidewater_closed_schemas
+);
 
 CREATE FUNCTION has_schema_privilege(text, text, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_schema_privilege($2, $3);
 
-CREATE FUNCTION "#own_user" (text) RETURNS bool RETURN CASE
-  WHEN $1 = current_user THEN true
-  ELSE "#fail" ('0A000', 'asking for the privileges of another user is not supported') = ''
-END;
+CREATE FUNCTION pg_has_role(name, text) RETURNS bool RETURN coalesce(
+  (
+    SELECT
+      CASE upper($2 COLLATE "C")
+        WHEN 'MEMBER' THEN is_member
+        WHEN 'USAGE' THEN inherits
+        WHEN 'SET' THEN may_set
+      END
+    FROM
+      pg_catalog.tidewater_memberships
+    WHERE
+      name = $1
+  ),
+  CASE
+    WHEN $1 = current_user THEN true
+    ELSE "#fail" ('42704', 'role "' || $1 || '" does not exist, or the privilege is not MEMBER, USAGE or SET') = ''
+  END
+);
 
-CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2 COLLATE "C") = 'USAGE';
+CREATE FUNCTION pg_has_role(name, name, text) RETURNS bool RETURN "#own_user" ($1)
+AND pg_has_role($2, $3);
 
 CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2 COLLATE "C") = 'CONNECT';
 

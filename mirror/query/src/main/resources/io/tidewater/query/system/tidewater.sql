@@ -44,7 +44,7 @@ CREATE TABLE tidewater.nodes (
 
 CREATE TABLE tidewater.views (schema text, name text, id int4, restriction text, problem text);
 
-CREATE TABLE pg_catalog.tidewater_view_ids (id int4, schema text, name text, restricted bool);
+CREATE TABLE pg_catalog.tidewater_view_ids (id int4, schema text, name text);
 
 CREATE TABLE pg_catalog.tidewater_generations (relation oid, number int2, expression text);
 

@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  */
 public final class AccessStore {
     private static final String PREFIX = "access/";
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     /** @param id lets a writer whose reply was lost recognize its own revision */
     record Revision(int format, long number, UUID id, AccessList list) {}

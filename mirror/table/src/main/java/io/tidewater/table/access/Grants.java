@@ -3,43 +3,56 @@ package io.tidewater.table.access;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.tidewater.table.schema.SourceView;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import io.tidewater.table.schema.TableSchema;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables and the change feeds that a user may read. A feed shows what has since been deleted, so it is granted apart.
+ * What the operator has given a user. {@link Rights} adds what the source says. A feed shows what has since been deleted, so
+ * it is granted apart from its table.
  *
  * @param owner covers everything. It is never stored.
+ * @param asSource whether the source's privileges take the place of {@code tables}
+ * @param unrestricted the ids of the tables and views whose row security and column privileges do not hold for the user
  */
-public record Grants(@JsonIgnore boolean owner, Selection tables, Selection feeds) {
+public record Grants(
+        @JsonIgnore boolean owner, boolean asSource, Selection tables, Selection feeds, Set<Integer> unrestricted) {
     /** The attribute of a table that has been copied again, and so has a new id. */
     public static final String FIRST_ID = "first_id";
 
     public static final Grants NONE = new Grants(Selection.NONE, Selection.NONE);
-    public static final Grants OWNER = new Grants(true, Selection.ALL, Selection.ALL);
+    public static final Grants AS_SOURCE = new Grants(false, true, Selection.NONE, Selection.NONE, Set.of());
+    public static final Grants OWNER = new Grants(true, false, Selection.ALL, Selection.ALL, Set.of());
 
-    public Grants(Selection tables, Selection feeds) {
-        this(false, tables, feeds);
+    public Grants {
+        unrestricted = ImmutableSortedSet.copyOf(unrestricted);
     }
 
-    /** Format 1 has only the last two fields, and they hold for tables and feeds alike. */
+    public Grants(Selection tables, Selection feeds) {
+        this(false, false, tables, feeds, Set.of());
+    }
+
+    /** Format 1 has only the last two fields, and they hold for tables and feeds alike. Format 2 has only the selections. */
     @JsonCreator
     static Grants stored(
+            @JsonProperty("as_source") boolean asSource,
             @JsonProperty("tables") @Nullable Selection tables,
             @JsonProperty("feeds") @Nullable Selection feeds,
+            @JsonProperty("unrestricted") @Nullable Set<Integer> unrestricted,
             @JsonProperty("all_tables") boolean allTables,
             @JsonProperty("table_ids") Set<Integer> tableIds) {
         if (tables != null && feeds != null) {
-            return new Grants(tables, feeds);
+            return new Grants(false, asSource, tables, feeds, Objects.requireNonNullElse(unrestricted, Set.of()));
         }
         var both = new Selection(allTables, Set.of(), tableIds);
         return new Grants(both, both);
     }
 
-    /** What hides part of a table from some roles at the source. The mirror cannot, so it wants a grant by name. */
+    /** What hid part of a table, or of its parent, from some roles at the source as of the schema's position. */
     public static Optional<String> restriction(TableSchema table) {
         return table.attributes().get("restricted");
     }
@@ -49,33 +62,28 @@ public record Grants(@JsonIgnore boolean owner, Selection tables, Selection feed
         return table.attributes().get(FIRST_ID).map(Integer::parseInt).orElse(table.id());
     }
 
-    /** Whether the user may read the table itself. */
-    public boolean covers(TableSchema table) {
-        return covers(table, false);
-    }
-
-    public boolean covers(TableSchema table, boolean feed) {
-        return owner || (feed ? feeds : tables).contains(table);
-    }
-
-    /** @param restricted whether it, or anything that it reads, has a {@link #restriction} */
-    public boolean covers(SourceView view, boolean restricted) {
-        return owner || tables.contains(view.id(), view.heading().namespace(), restricted);
-    }
-
-    public boolean coversTableOrFeed(TableSchema table) {
-        return covers(table, false) || covers(table, true);
-    }
-
-    public boolean dependsOnRestrictions() {
-        return !owner && (tables.isWide() || feeds.isWide());
+    public Grants withUnrestricted(Set<Integer> ids) {
+        return new Grants(owner, asSource, tables, feeds, ids);
     }
 
     public Grants plus(Grants more) {
-        return new Grants(tables.plus(more.tables), feeds.plus(more.feeds));
+        return new Grants(
+                false,
+                asSource || more.asSource,
+                tables.plus(more.tables),
+                feeds.plus(more.feeds),
+                Sets.union(unrestricted, more.unrestricted));
     }
 
+    /** A table stays unrestricted only while it or its feed is granted by name. */
     public Grants minus(Grants fewer) {
-        return new Grants(tables.minus(fewer.tables), feeds.minus(fewer.feeds));
+        Selection tablesLeft = tables.minus(fewer.tables);
+        Selection feedsLeft = feeds.minus(fewer.feeds);
+        return new Grants(
+                false,
+                asSource,
+                tablesLeft,
+                feedsLeft,
+                Sets.intersection(unrestricted, Sets.union(tablesLeft.tableIds(), feedsLeft.tableIds())));
     }
 }

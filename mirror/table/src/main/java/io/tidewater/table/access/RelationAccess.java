@@ -29,7 +29,12 @@ public record RelationAccess(
      *     inputs. Empty while a lock has kept capture from printing it.
      * @param version tells capture whether to print it again
      */
-    public record Policy(String name, boolean permissive, Grantees roles, Optional<SourceView.Definition> condition, String version) {}
+    public record Policy(
+            String name,
+            boolean permissive,
+            Grantees roles,
+            Optional<SourceView.Definition> condition,
+            String version) {}
 
     /** What hides part of it from some roles. */
     public Optional<String> restriction() {

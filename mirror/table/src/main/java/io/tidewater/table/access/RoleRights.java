@@ -1,5 +1,6 @@
 package io.tidewater.table.access;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -8,6 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** What one role may do at the source, by PostgreSQL's rules. A record has one object for each role. Any thread may call. */
 public final class RoleRights {
@@ -22,6 +25,7 @@ public final class RoleRights {
     private final Set<Long> inherited;
 
     private final Set<Long> assumable;
+    private final Supplier<Set<String>> closedSchemas;
 
     RoleRights(Role role, Map<Long, Role> roles, SourceAccess access) {
         this.role = role;
@@ -29,6 +33,10 @@ public final class RoleRights {
         this.access = access;
         inherited = reachedBy(Role.Membership::inherit);
         assumable = reachedBy(Role.Membership::set);
+        closedSchemas = Suppliers.memoize(() -> access.schemas().entrySet().stream()
+                .filter(schema -> !mayUseSchema(schema.getKey()))
+                .map(schema -> schema.getValue().name())
+                .collect(Collectors.toUnmodifiableSet()));
     }
 
     public Role role() {
@@ -54,6 +62,11 @@ public final class RoleRights {
                 || isAmong(schema.users())
                 || hasPrivilegesOf(READ_ALL_DATA)
                 || hasPrivilegesOf(WRITE_ALL_DATA);
+    }
+
+    /** The names of the schemas that its search path passes over. */
+    public Set<String> closedSchemas() {
+        return closedSchemas.get();
     }
 
     public boolean mayExecute(SourceAccess.Function function) {

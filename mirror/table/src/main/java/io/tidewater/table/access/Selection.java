@@ -2,12 +2,11 @@ package io.tidewater.table.access;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
-import io.tidewater.table.schema.TableSchema;
 import java.util.Set;
 
 /**
  * Some tables, among which views count. As in PostgreSQL, one that is chosen by name stays so through a rename, and a new table of the same name is
- * not chosen. The two wider choices take in future tables, and leave out those with a {@link Grants#restriction}.
+ * not chosen. The two wider choices take in future tables.
  *
  * @param schemas the names of schemas whose tables are chosen for as long as they are in them
  */
@@ -24,24 +23,13 @@ public record Selection(boolean all, Set<String> schemas, Set<Integer> tableIds)
         return new Selection(false, Set.of(), ids);
     }
 
-    boolean contains(TableSchema table) {
-        return contains(
-                Grants.firstId(table),
-                table.namespace(),
-                Grants.restriction(table).isPresent());
-    }
-
-    boolean contains(int id, String schema, boolean restricted) {
-        return tableIds.contains(id) || (spans(schema) && !restricted);
+    boolean contains(int id, String schema) {
+        return tableIds.contains(id) || spans(schema);
     }
 
     /** Whether the schema is chosen as a whole. */
     public boolean spans(String schema) {
         return all || schemas.contains(schema);
-    }
-
-    boolean isWide() {
-        return all || !schemas.isEmpty();
     }
 
     Selection plus(Selection more) {

@@ -110,7 +110,7 @@ class GrantsIT {
     }
 
     @Test
-    void restrictedTablesNeedAGrantByName() {
+    void aUserWithoutARoleReadsARestrictedTableOnlyIfThatIsLifted() {
         var ana = new Analyst("ana", "--all");
 
         assertThat(ana.read("open").succeeded().out()).isEqualTo("1\n");
@@ -120,9 +120,13 @@ class GrantsIT {
         assertThat(ana.load(ana.prefix(), "by_row").statusCode()).isEqualTo(403);
 
         cluster.run("user grant", "ana", "by_row").succeeded();
+        assertThat(ana.read("by_row").err()).contains("permission denied", "row security");
+        assertThat(ana.load(ana.prefix(), "by_row").statusCode()).isEqualTo(403);
+
+        cluster.run("user grant ana by_row --unrestricted").succeeded();
         assertThat(ana.read("by_row").succeeded().out()).isEqualTo("1\n");
         assertThat(ana.load(ana.prefix(), "by_row").statusCode()).isEqualTo(200);
-        cluster.run("user revoke", "ana", "by_row").succeeded();
+        cluster.run("user revoke ana by_row --unrestricted").succeeded();
         assertThat(ana.read("by_row").err()).contains("permission denied");
     }
 

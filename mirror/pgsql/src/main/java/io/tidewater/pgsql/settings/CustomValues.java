@@ -1,0 +1,35 @@
+package io.tidewater.pgsql.settings;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What SET has given to the role and to an application's own settings. A pool changes these for every transaction, and
+ * nothing is derived from them, so they are kept apart from the rest.
+ *
+ * @param lasting the same without SET LOCAL
+ */
+record CustomValues(Map<String, String> given, Map<String, String> lasting) {
+    static final CustomValues NONE = new CustomValues(Map.of(), Map.of());
+
+    /** @param value null for the default */
+    CustomValues with(String key, @Nullable String value, boolean local) {
+        return new CustomValues(with(given, key, value), local ? lasting : with(lasting, key, value));
+    }
+
+    /** With one setting left as it is, and all others reset. */
+    CustomValues only(String key) {
+        return new CustomValues(with(Map.of(), key, given.get(key)), with(Map.of(), key, lasting.get(key)));
+    }
+
+    CustomValues committed() {
+        return new CustomValues(lasting, lasting);
+    }
+
+    private static Map<String, String> with(Map<String, String> values, String key, @Nullable String value) {
+        Map<String, String> changed = new HashMap<>(values);
+        changed.compute(key, (_, _) -> value);
+        return changed;
+    }
+}

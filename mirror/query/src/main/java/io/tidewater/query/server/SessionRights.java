@@ -1,0 +1,173 @@
+package io.tidewater.query.server;
+
+import io.tidewater.base.Environment;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.query.system.Denials;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.NewestAccess;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.RoleRights;
+import io.tidewater.table.access.SourceAccess;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one session may read at each moment: its user's newest grants, under the role that it has taken. Unlike in PostgreSQL,
+ * that role is checked again for each statement, so that revoking a membership reaches a pool's open connections.
+ */
+final class SessionRights {
+    /** Enough for capture's next look at the source, and for that to reach this node. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    private record Known(Grants grants, SourceAccess access, String role, Rights rights) {}
+
+    private final Users users;
+    private final Client client;
+    private final Environment environment;
+    private final Runnable checkWanted;
+    private final Supplier<Grants> grants;
+    private @Nullable Known known;
+
+    SessionRights(Users users, Client client, Environment environment, Runnable checkWanted) {
+        this.users = users;
+        this.client = client;
+        this.environment = environment;
+        this.checkWanted = checkWanted;
+        grants = users.grantsOf(client.user());
+        client.settings().checkRolesWith(this::checkRole);
+    }
+
+    /** For a statement that reads this snapshot, or none. It is one object for as long as nothing changes. */
+    Rights at(Optional<Snapshot> read) {
+        return at(read, client.settings().role());
+    }
+
+    /** @param role the value of that setting */
+    @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
+    Rights at(Optional<Snapshot> read, String role) {
+        Grants granted = grants.get();
+        SourceAccess access = access(read)
+                .or(() -> Optional.of(SourceAccess.NONE).filter(_ -> granted.owner() || read.isEmpty()))
+                .orElseThrow(() -> Denials.unknown("the newest privileges"));
+        if (known == null || known.grants != granted || known.access != access || !known.role.equals(role)) {
+            known = new Known(granted, access, role, rights(granted, access, role));
+        }
+        return known.rights;
+    }
+
+    /** The record as a read of this snapshot would have it, if the node can tell. */
+    Optional<SourceAccess> access(Optional<Snapshot> read) {
+        return read.isEmpty()
+                ? users.access().now()
+                : users.access()
+                        .forRead(new NewestAccess.At(
+                                read.get().position(), read.get().database()));
+    }
+
+    /** The role and the application's own settings that the source gives this user's sessions. Policies may read them. */
+    Map<String, String> startingSettings(SourceAccess access) {
+        Map<String, String> starting = new HashMap<>();
+        Rights.of(client.user(), grants.get(), access)
+                .role()
+                .ifPresent(own -> access.settingsOf(own.role()).forEach((name, value) -> {
+                    boolean isTakenRole = name.equals(SessionSettings.ROLE)
+                            && access.role(value)
+                                    .filter(other -> own.maySetRole(other.role().oid()))
+                                    .isPresent();
+                    if (isTakenRole || SessionSettings.isCustom(name)) {
+                        starting.put(name, value);
+                    }
+                }));
+        return starting;
+    }
+
+    /**
+     * Runs a step again if it fails for what the record is about to tell, or for a grant that the store turns out to have. So a
+     * new table or grant works at once.
+     */
+    <T> T patiently(Supplier<T> step) {
+        long start = environment.nanoTime();
+        for (boolean mayAskStore = true; ; ) {
+            Grants before = grants.get();
+            try {
+                return step.get();
+            } catch (PgException e) {
+                if (Denials.isAboutUnknown(e) && environment.nanoTime() - start < PATIENCE.toNanos()) {
+                    checkWanted.run();
+                    environment.sleep(POLL);
+                } else if (e.state() == SqlState.INSUFFICIENT_PRIVILEGE && mayAskStore && !before.owner()) {
+                    mayAskStore = false;
+                    users.refresh();
+                    if (grants.get().equals(before)) {
+                        throw e;
+                    }
+                } else {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /**
+     * For a result that stays open. The returned check costs next to nothing until the rights have changed.
+     *
+     * @param accept gets new rights, under the role that the statement had, and throws if they do not cover the result
+     */
+    Runnable watch(Optional<Snapshot> read, Rights held, Consumer<Rights> accept) {
+        String role = client.settings().role();
+        return new Runnable() {
+            private long looks = users.looks();
+            private Rights accepted = held;
+
+            @Override
+            public void run() {
+                long now = users.looks();
+                if (now != looks) {
+                    accepted = patiently(() -> {
+                        Rights current = at(read, role);
+                        if (!current.equals(accepted)) {
+                            accept.accept(current);
+                        }
+                        return current;
+                    });
+                    looks = now;
+                }
+            }
+        };
+    }
+
+    private void checkRole(String role) {
+        var _ = patiently(() -> at(Optional.empty(), role));
+    }
+
+    private Rights rights(Grants granted, SourceAccess access, String role) {
+        Rights own = Rights.of(client.user(), granted, access);
+        if (role.equals(SessionSettings.NO_ROLE) || role.equals(client.user())) {
+            return own;
+        } else if (!access.exists() && users.access().now().isEmpty()) {
+            throw Denials.unknown("the roles");
+        }
+        RoleRights taken = access.role(role)
+                .orElseThrow(() ->
+                        new PgException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + role + "\" does not exist"));
+        if (!granted.owner()
+                && own.role().filter(it -> it.maySetRole(taken.role().oid())).isEmpty()) {
+            throw new PgException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role + "\"");
+        }
+        // Whoever takes a role wants its limits.
+        return new Rights(
+                granted.owner() ? Grants.AS_SOURCE : granted.withUnrestricted(Set.of()), access, Optional.of(taken));
+    }
+}

@@ -1,0 +1,169 @@
+package io.tidewater.query.server;
+
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
+import io.tidewater.pgwire.server.Result;
+import io.tidewater.pgwire.server.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code SELECT} of nothing but {@code set_config} calls on literals and parameters, as a pool sends before each tenant's
+ * query. It needs no translation and no read. Any other form is left to the translator, which gives the same answers.
+ */
+final class SettingCalls implements Statement {
+    private static final Set<PgType> TEXTS = Set.of(PgType.TEXT, PgType.VARCHAR);
+    private static final Set<PgType> CAST_TO_TEXT =
+            Set.of(PgType.TEXT, PgType.VARCHAR, PgType.INT2, PgType.INT4, PgType.INT8, PgType.UUID);
+
+    private interface Argument extends Function<Values, @Nullable String> {}
+
+    /** @param local gives {@code t} for true */
+    private record Call(Field field, Argument name, Argument value, Argument local) {}
+
+    private final SessionSettings settings;
+    private final Runnable settleDefaults;
+    private final List<Call> calls;
+    private final List<PgType> parameterTypes;
+
+    private SettingCalls(
+            SessionSettings settings, Runnable settleDefaults, List<Call> calls, List<PgType> parameterTypes) {
+        this.settings = settings;
+        this.settleDefaults = settleDefaults;
+        this.calls = calls;
+        this.parameterTypes = parameterTypes;
+    }
+
+    /** @param settleDefaults makes sure that the settings have the source's defaults */
+    static Optional<Statement> prepare(
+            String sql, List<PgType> declaredTypes, SessionSettings settings, Runnable settleDefaults) {
+        var start = new Lexer(sql);
+        if (!start.next().isKeyword("select")) {
+            return Optional.empty();
+        }
+        Token first = start.next();
+        if (!first.isKeyword("set_config") && !first.isKeyword("pg_catalog")) {
+            return Optional.empty();
+        }
+        var parser = new Parser(TokenCursor.of(sql), new ArrayList<>(declaredTypes));
+        return parser.calls()
+                .filter(_ -> !parser.types.contains(PgType.UNKNOWN))
+                .map(calls -> new SettingCalls(settings, settleDefaults, calls, List.copyOf(parser.types)));
+    }
+
+    @Override
+    public List<PgType> parameterTypes() {
+        return parameterTypes;
+    }
+
+    @Override
+    public List<Field> fields() {
+        return calls.stream().map(Call::field).toList();
+    }
+
+    @Override
+    public Result execute(Values parameters) {
+        List<@Nullable String> row = new ArrayList<>();
+        for (Call call : calls) {
+            String name = call.name.apply(parameters);
+            if (name == null) {
+                throw new PgException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+            }
+            String value = call.value.apply(parameters);
+            // The answer is the default, or has half of it.
+            if (value == null || Convention.of(name).orElse(null) == Convention.DATE_STYLE) {
+                settleDefaults.run();
+            }
+            settings.set(name, value, "t".equals(call.local.apply(parameters)));
+            row.add(settings.get(name));
+        }
+        return Result.Rows.ofText(List.of(row));
+    }
+
+    /** Each method gives nothing if the text has another form. */
+    private record Parser(TokenCursor tokens, List<PgType> types) {
+        Optional<List<Call>> calls() {
+            tokens.expectKeyword("select");
+            List<Call> calls = new ArrayList<>();
+            do {
+                Optional<Call> call = call();
+                if (call.isEmpty()) {
+                    return Optional.empty();
+                }
+                calls.add(call.get());
+            } while (tokens.acceptSymbol(","));
+            return Optional.of(calls).filter(_ -> tokens.atEnd()).map(List::copyOf);
+        }
+
+        private Optional<Call> call() {
+            if ((tokens.acceptKeyword("pg_catalog") && !tokens.acceptSymbol("."))
+                    || !tokens.acceptKeyword("set_config")
+                    || !tokens.acceptSymbol("(")) {
+                return Optional.empty();
+            }
+            return before(",", text())
+                    .flatMap(name -> before(",", text())
+                            .flatMap(value -> before(")", truth())
+                                    .flatMap(local -> alias().map(alias ->
+                                            new Call(Field.of(alias, PgType.TEXT), name, value, local)))));
+        }
+
+        private Optional<Argument> before(String symbol, Optional<Argument> argument) {
+            return argument.filter(_ -> tokens.acceptSymbol(symbol));
+        }
+
+        private Optional<String> alias() {
+            return tokens.acceptKeyword("as")
+                    ? Optional.of(tokens.next()).filter(Token::isIdentifier).map(Token::text)
+                    : Optional.of("set_config");
+        }
+
+        private Optional<Argument> text() {
+            Token token = tokens.next();
+            boolean cast = tokens.acceptSymbol("::");
+            if (cast && !tokens.acceptKeyword("text")) {
+                return Optional.empty();
+            }
+            return switch (token.kind()) {
+                case STRING -> Optional.of(_ -> token.text());
+                case PARAMETER -> parameter(token, PgType.TEXT, cast ? CAST_TO_TEXT : TEXTS);
+                default -> token.isKeyword("null") ? Optional.of(_ -> null) : Optional.empty();
+            };
+        }
+
+        private Optional<Argument> truth() {
+            Token token = tokens.next();
+            if (token.kind() == Token.Kind.PARAMETER) {
+                return parameter(token, PgType.BOOL, Set.of(PgType.BOOL));
+            }
+            return token.isKeyword("true") || token.isKeyword("false")
+                    ? Optional.of(_ -> token.isKeyword("true") ? "t" : "f")
+                    : Optional.empty();
+        }
+
+        /** Each may be new only if it is the next, so that no number sizes the list. */
+        private Optional<Argument> parameter(Token token, PgType inferred, Set<PgType> accepted) {
+            int index = token.text().length() > 4 ? -1 : Integer.parseInt(token.text()) - 1;
+            if (index < 0 || index > types.size()) {
+                return Optional.empty();
+            } else if (index == types.size()) {
+                types.add(inferred);
+            } else if (types.get(index) == PgType.UNKNOWN) {
+                types.set(index, inferred);
+            }
+            return accepted.contains(types.get(index)) ? Optional.of(values -> values.text(index)) : Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidewater.query.system;
+
+import com.google.common.base.Throwables;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.access.Rights.Denial;
+
+/** The errors of those who may not read something. */
+public final class Denials {
+    /** The cause of an error that the next record of the source's access is expected to end. */
+    private static final class RecordAwaited extends Exception {
+        private static final long serialVersionUID = 1;
+
+        RecordAwaited() {
+            super(null, null, false, false);
+        }
+    }
+
+    private Denials() {}
+
+    /** @param what such as {@code table invoices} */
+    static PgException of(Denial denial, String what) {
+        return switch (denial) {
+            case Denial.NotGranted _ -> denied(what);
+            case Denial.Unknown _ -> unknown("who may read " + what);
+            case Denial.NoRole(var restriction) ->
+                denied(what + ": "
+                                + restriction
+                                        .map("it is under %s, and "::formatted)
+                                        .orElse("") + "the source has no role of this user's name")
+                        .withHint("Create that role, or grant it with `tidewater user grant --unrestricted`.");
+            case Denial.OnlyInPart(String restriction) ->
+                denied("%s: %s cannot be applied to a change feed".formatted(what, restriction));
+        };
+    }
+
+    static PgException denied(String what) {
+        return new PgException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + what);
+    }
+
+    /** For something that the source has yet to tell. */
+    public static PgException unknown(String what) {
+        return new PgException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "this node does not know " + what + " at the source",
+                        new RecordAwaited())
+                .withHint("Try again in a few seconds. If it lasts, see `tidewater status`.");
+    }
+
+    /** Whether it is worth a short wait. */
+    public static boolean isAboutUnknown(PgException error) {
+        return Throwables.getRootCause(error) instanceof RecordAwaited;
+    }
+}

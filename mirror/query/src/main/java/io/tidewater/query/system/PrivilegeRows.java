@@ -1,0 +1,96 @@
+package io.tidewater.query.system;
+
+import io.tidewater.table.access.RelationAccess;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.Role;
+import io.tidewater.table.access.RoleRights;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The rows behind {@code has_table_privilege} and the like, which follow from a user's {@link Rights}. */
+public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
+    private static final long OWNER_OID = 10;
+
+    /** @param users the mirror's, with the owner first */
+    public void addRoles(List<String> users, SystemRows out) {
+        for (int i = 0; i < users.size(); i++) {
+            out.add().with("oid", OWNER_OID + i).with("rolname", users.get(i));
+        }
+        rights.role()
+                .ifPresent(own -> rights.access().roles().stream()
+                        .filter(role -> own.isMemberOf(role.oid()) && !users.contains(role.name()))
+                        .forEach(role -> addRole(role, users.size(), out)));
+    }
+
+    private static void addRole(Role role, int users, SystemRows out) {
+        out.add()
+                .with("oid", role.oid() + users)
+                .with("rolname", role.name())
+                .with("rolinherit", role.inherits())
+                .with("rolcanlogin", false)
+                .with("rolbypassrls", role.bypassesRowSecurity());
+    }
+
+    /** For each of the source's roles, what the user's is to it. */
+    public void addMemberships(SystemRows out) {
+        Optional<RoleRights> own = rights.role();
+        for (Role role : rights.access().roles()) {
+            out.add()
+                    .with("name", role.name())
+                    .with("is_member", own.stream().anyMatch(it -> it.isMemberOf(role.oid())))
+                    .with("inherits", own.stream().anyMatch(it -> it.hasPrivilegesOf(role.oid())))
+                    .with("may_set", own.stream().anyMatch(it -> it.maySetRole(role.oid())));
+        }
+    }
+
+    public void addClosedSchemas(SystemRows out) {
+        rights.role()
+                .filter(_ -> rights.grants().asSource())
+                .ifPresent(
+                        role -> role.closedSchemas().forEach(name -> out.add().with("name", name)));
+    }
+
+    /** Of each table and view that the user may read only in part, how. */
+    public void addPartialRelations(SystemRows out) {
+        for (TableSchema table : namespace.tables()) {
+            addIfPartial(
+                    Rights.Target.of(table),
+                    table.id(),
+                    List.copyOf(CatalogColumn.of(table).keySet()),
+                    out);
+        }
+        for (SourceView view : namespace.views().all()) {
+            addIfPartial(
+                    namespace.views().target(view, rights.access()),
+                    view.id(),
+                    IntStream.rangeClosed(1, view.heading().columns().size())
+                            .boxed()
+                            .toList(),
+                    out);
+        }
+    }
+
+    /** @param columns the source's numbers of those in the catalog, in its order */
+    private void addIfPartial(Rights.Target target, int id, List<Integer> columns, SystemRows out) {
+        if (!rights.goesBySource(target) || !rights.allows(target, Rights.Use.QUERY)) {
+            return;
+        }
+        RoleRights role = rights.role().orElseThrow();
+        RelationAccess access = target.oid().flatMap(rights.access()::relation).orElseThrow();
+        for (int place = 0; place <= columns.size(); place++) {
+            boolean closed =
+                    place == 0 ? !role.mayReadWhole(access) : !role.mayReadColumn(access, columns.get(place - 1));
+            boolean filtered = place == 0 && role.policies(access).isPresent();
+            if (closed || filtered) {
+                out.add()
+                        .with("relation", CatalogRows.Part.TABLE.oid(id))
+                        .with("number", place)
+                        .with("closed", closed)
+                        .with("filtered", filtered);
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.tidewater.query.system;
+
+import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.RowSecurity;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.access.Grantees;
+import io.tidewater.table.access.RelationAccess;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.RoleRights;
+import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.schema.SourceView;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Tells a translation what the source's privileges and policies mean for each actor in one user's statement. */
+record SourceGuard(RelationNamespace namespace, Rights rights) {
+    /** The owner of a view or function that the record does not know. No role has this oid. */
+    private static final Actor.Role UNKNOWN_OWNER = new Actor.Role(0, "");
+
+    /** @param what as errors call it */
+    private record Guarded(String what, Rights.Target target, Optional<RelationAccess> access) {}
+
+    Actor ownerOf(Relation.SourceView view) {
+        return guarded(view)
+                .flatMap(Guarded::access)
+                .map(access -> actor(access.owner()))
+                .orElse(UNKNOWN_OWNER);
+    }
+
+    Actor ownerOfFunction(long function) {
+        return rights.access()
+                .function(function)
+                .map(known -> actor(known.owner()))
+                .orElseThrow(() -> Denials.unknown("the owner of a function"));
+    }
+
+    /** A user without a role may call what everybody may. */
+    void requireExecute(long oid, String name, Actor caller) {
+        Optional<SourceAccess.Function> function = rights.access().function(oid);
+        if (rights.grants().owner() && (function.isEmpty() || caller.equals(Actor.SESSION))) {
+            return;
+        }
+        SourceAccess.Function known = function.orElseThrow(() -> Denials.unknown("who may call function " + name));
+        Optional<RoleRights> role =
+                caller instanceof Actor.Role other ? rights.access().role(other.oid()) : rights.role();
+        if (!role.map(it -> it.mayExecute(known))
+                .orElseGet(() -> known.callers().oids().contains(Grantees.PUBLIC))) {
+            throw Denials.denied("function " + name);
+        }
+    }
+
+    Set<String> closedColumns(Relation relation, Actor actor) {
+        Guarded guarded = guarded(relation).orElse(null);
+        RoleRights reader = guarded == null ? null : reader(guarded, actor).orElse(null);
+        if (guarded == null || reader == null) {
+            return Set.of();
+        }
+        RelationAccess access = guarded.access().orElseThrow();
+        if (!reader.mayReadAnyColumn(access)) {
+            throw Denials.denied(guarded.what());
+        }
+        return reader.mayReadWhole(access)
+                ? Set.of()
+                : namespace.views().columnNames(guarded.target().oid().orElseThrow()).entrySet().stream()
+                        .filter(column -> !reader.mayReadColumn(access, column.getKey()))
+                        .map(Map.Entry::getValue)
+                        .collect(Collectors.toUnmodifiableSet());
+    }
+
+    Optional<RowSecurity> rowSecurity(Relation.Table table, Actor actor) {
+        return guarded(table)
+                .flatMap(guarded -> reader(guarded, actor)
+                        .flatMap(reader -> reader.policies(guarded.access().orElseThrow())
+                                .map(policies -> new RowSecurity(
+                                        new Actor.Role(
+                                                reader.role().oid(),
+                                                reader.role().name()),
+                                        policies.stream()
+                                                .map(policy -> bind(policy, table, guarded))
+                                                .toList()))));
+    }
+
+    /** @param qualified whether the statement has named the schema. If not, the search path would have passed over it. */
+    void requireSchema(QualifiedName name, boolean qualified) {
+        if (rights.grants().asSource()
+                && namespace.target(name, rights.access()).stream().anyMatch(it -> !rights.mayUseSchemaOf(it))) {
+            throw qualified
+                    ? Denials.denied("schema " + name.schema())
+                    : new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + name.name() + "\" does not exist");
+        }
+    }
+
+    /** The role whose privileges and policies hold for this read, if any do. */
+    private Optional<RoleRights> reader(Guarded guarded, Actor actor) {
+        return switch (actor) {
+            case Actor.Session _ -> {
+                if (!rights.goesBySource(guarded.target())) {
+                    yield Optional.empty();
+                }
+                rights.denial(guarded.target(), Rights.Use.QUERY).ifPresent(denial -> {
+                    throw Denials.of(denial, guarded.what());
+                });
+                yield rights.role();
+            }
+            case Actor.Role role -> {
+                Optional<RoleRights> known =
+                        guarded.access().flatMap(_ -> rights.access().role(role.oid()));
+                boolean mayGoWithout =
+                        rights.grants().owner() || !rights.access().exists();
+                if (known.isEmpty() && (!mayGoWithout || hasRowSecurity(guarded))) {
+                    throw Denials.unknown("who may read " + guarded.what());
+                }
+                yield known;
+            }
+        };
+    }
+
+    private boolean hasRowSecurity(Guarded guarded) {
+        return rights.restriction(guarded.target()).equals(Optional.of("row security"));
+    }
+
+    private RowSecurity.Policy bind(RelationAccess.Policy policy, Relation.Table table, Guarded guarded) {
+        String what = "policy \"%s\" of table \"%s\"".formatted(policy.name(), table.name());
+        Function<String, PgException> refusal = reason -> new PgException(
+                SqlState.FEATURE_NOT_SUPPORTED, "%s cannot be applied here: %s".formatted(what, reason));
+        SourceView.Definition condition = policy.condition().orElseThrow(() -> Denials.unknown("the new " + what));
+        condition.ownRoutine().ifPresent(routine -> {
+            throw refusal.apply("it uses the source's own " + routine);
+        });
+        String text = condition
+                .query()
+                .orElseThrow(() -> refusal.apply(condition.omission().orElseThrow()));
+        List<Relation.Bound> inputs = condition.inputs().stream()
+                .map(input -> namespace.views().bind(input, refusal, () -> Denials.unknown("the new " + what)))
+                .toList();
+        int own = condition.inputs().stream()
+                .map(SourceView.Input::oid)
+                .toList()
+                .indexOf(guarded.target().oid().orElseThrow());
+        return new RowSecurity.Policy(policy.name(), policy.permissive(), text, inputs.get(own), inputs);
+    }
+
+    private Actor actor(long role) {
+        return rights.access()
+                .role(role)
+                .map(known -> new Actor.Role(role, known.role().name()))
+                .orElse(UNKNOWN_OWNER);
+    }
+
+    /** Empty for one of the mirror's own relations, and for a feed, which only grants guard. */
+    private Optional<Guarded> guarded(Relation relation) {
+        Mirrored table = namespace.mirrored(relation);
+        boolean isView = relation instanceof Relation.SourceView;
+        return !isView && (table == null || table.feed())
+                ? Optional.empty()
+                : namespace
+                        .target(QualifiedName.of(relation), rights.access())
+                        .map(target -> new Guarded(
+                                (isView ? "view " : "table ") + relation.name(),
+                                target,
+                                target.oid().flatMap(rights.access()::relation)));
+    }
+}

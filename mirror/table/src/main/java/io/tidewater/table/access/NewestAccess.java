@@ -1,0 +1,54 @@
+package io.tidewater.table.access;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.tidewater.base.Position;
+import io.tidewater.table.schema.Attributes;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Gives every read on a node the newest {@link SourceAccess} that the node knows, so that no old position undoes a
+ * revocation. An unchanged record stays one object. Any thread may call.
+ */
+public final class NewestAccess {
+    /** The database's attributes at a position. */
+    public record At(Position position, Attributes database) {}
+
+    /** @param isFollowed false while the node takes no new entries of the metalog, and so may miss a newer record */
+    public record Live(At at, boolean isFollowed) {}
+
+    private final Supplier<Optional<Live>> live;
+
+    /** Snapshots share one set of attributes for as long as it holds, so identity will do. */
+    private final LoadingCache<Attributes, SourceAccess> records =
+            CacheBuilder.newBuilder().weakKeys().maximumSize(8).build(CacheLoader.from(this::parse));
+
+    private SourceAccess last = SourceAccess.NONE;
+
+    /** @param live the newest state of {@code live} that the node has confirmed; empty while it starts */
+    public NewestAccess(Supplier<Optional<Live>> live) {
+        this.live = live;
+    }
+
+    /** Empty while the node cannot tell. */
+    public Optional<SourceAccess> forRead(At read) {
+        Optional<Live> known = live.get();
+        At newest = known.map(Live::at)
+                .filter(at -> at.position().isAfter(read.position()))
+                .orElse(read);
+        SourceAccess access = records.getUnchecked(newest.database());
+        return known.filter(it -> it.isFollowed() || !access.exists()).map(_ -> access.about(read.database()));
+    }
+
+    /** For what reads no table. */
+    public Optional<SourceAccess> now() {
+        return live.get().map(known -> records.getUnchecked(known.at().database()));
+    }
+
+    private synchronized SourceAccess parse(Attributes database) {
+        last = last.updated(database);
+        return last;
+    }
+}

@@ -1,0 +1,149 @@
+package io.tidewater.table.access;
+
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import java.util.Optional;
+
+/**
+ * The one rule of what a user may read, for every way of reading.
+ *
+ * <ol>
+ *   <li>The owner reads everything.
+ *   <li>Anyone else needs a grant here. A user that is {@linkplain Grants#asSource as at the source} needs one only for feeds.
+ *   <li>Such a user, and any user of a table or view with a restriction, also needs the privileges of a role at the source,
+ *       and reads by that role's policies. Only {@link Grants#unrestricted} lifts that.
+ *   <li>What the record does not know yet is closed.
+ * </ol>
+ *
+ * @param access the newest that is known, whatever the position of the read
+ * @param role the source's role that the user acts as, if there is one
+ */
+public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> role) {
+    public static final Rights OWNER = new Rights(Grants.OWNER, SourceAccess.NONE, Optional.empty());
+
+    /** A way of reading. */
+    public enum Use {
+        /** A query, which policies and column privileges narrow. */
+        QUERY,
+        /** What tells of all rows and columns: files, counts and sizes. */
+        WHOLE,
+        FEED
+    }
+
+    /**
+     * A table or view.
+     *
+     * @param id what grants know it by
+     * @param restriction one that is on it or behind it, whatever the record says of it
+     */
+    public record Target(int id, String schema, Optional<Long> oid, Optional<String> restriction) {
+        public static Target of(TableSchema table) {
+            return new Target(
+                    Grants.firstId(table), table.namespace(), SourceView.oidOf(table), Grants.restriction(table));
+        }
+    }
+
+    /** Why something may not be read. */
+    public sealed interface Denial {
+        /** The user lacks a grant here, or the role a privilege at the source. */
+        record NotGranted() implements Denial {}
+
+        /** The record is expected to tell soon. */
+        record Unknown() implements Denial {}
+
+        /** It takes a role at the source, and the user has none. */
+        record NoRole(Optional<String> restriction) implements Denial {}
+
+        /** The role may read part of it, and this way of reading would show all. */
+        record OnlyInPart(String restriction) implements Denial {}
+    }
+
+    /** Those of a user who has just connected, and has not taken another role. */
+    public static Rights of(String user, Grants grants, SourceAccess access) {
+        return new Rights(grants, access, grants.owner() ? Optional.empty() : access.role(user));
+    }
+
+    /** The same for all users who differ only in their grants here, since those change no plan. */
+    public Rights withoutGrants() {
+        return new Rights(
+                new Grants(grants.owner(), grants.asSource(), Selection.ALL, Selection.ALL, grants.unrestricted()),
+                access,
+                role);
+    }
+
+    public boolean allows(Target target, Use use) {
+        return denial(target, use).isEmpty();
+    }
+
+    public boolean allows(TableSchema table, Use use) {
+        return allows(Target.of(table), use);
+    }
+
+    public Optional<Denial> denial(Target target, Use use) {
+        if (grants.owner()) {
+            return Optional.empty();
+        } else if (!isGranted(target, use)) {
+            return Optional.of(new Denial.NotGranted());
+        } else if (isUnrestricted(target)) {
+            return Optional.empty();
+        }
+        Optional<RelationAccess> relation = target.oid().flatMap(access::relation);
+        if (relation.isEmpty()) {
+            return access.exists() || goesBySource(target) ? Optional.of(new Denial.Unknown()) : Optional.empty();
+        } else if (!goesBySource(target)) {
+            return Optional.empty();
+        }
+        return role.isEmpty()
+                ? Optional.of(new Denial.NoRole(restriction(target)))
+                : denial(role.get(), relation.get(), use);
+    }
+
+    /** Whether the role's privileges and policies hold for it. */
+    public boolean goesBySource(Target target) {
+        return !grants.owner()
+                && !isUnrestricted(target)
+                && (grants.asSource() || restriction(target).isPresent());
+    }
+
+    /** What hides part of it from some roles. */
+    public Optional<String> restriction(Target target) {
+        return target.oid()
+                .flatMap(access::relation)
+                .flatMap(RelationAccess::restriction)
+                .or(target::restriction);
+    }
+
+    /** Whether it may be named in a statement. Grants here take no notice of the source's schemas. */
+    public boolean mayUseSchemaOf(Target target) {
+        return !grants.asSource()
+                || isUnrestricted(target)
+                || role.isEmpty()
+                || target.oid().flatMap(access::relation).stream()
+                        .allMatch(relation -> role.get().mayUseSchema(relation.schema()));
+    }
+
+    private boolean isGranted(Target target, Use use) {
+        return use == Use.FEED
+                ? grants.feeds().contains(target.id(), target.schema())
+                : grants.asSource() || grants.tables().contains(target.id(), target.schema());
+    }
+
+    private boolean isUnrestricted(Target target) {
+        return grants.unrestricted().contains(target.id());
+    }
+
+    private Optional<Denial> denial(RoleRights reader, RelationAccess relation, Use use) {
+        if (!reader.mayReadAnyColumn(relation)) {
+            return Optional.of(new Denial.NotGranted());
+        } else if (use == Use.QUERY) {
+            return Optional.empty();
+        } else if (grants.asSource() && !reader.mayUseSchema(relation.schema())) {
+            return Optional.of(new Denial.NotGranted());
+        } else if (reader.policies(relation).isPresent()) {
+            return Optional.of(new Denial.OnlyInPart("row security"));
+        }
+        return reader.mayReadWhole(relation)
+                ? Optional.empty()
+                : Optional.of(new Denial.OnlyInPart("column privileges"));
+    }
+}

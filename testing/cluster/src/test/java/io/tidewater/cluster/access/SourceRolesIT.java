@@ -1,0 +1,467 @@
+package io.tidewater.cluster.access;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import io.tidewater.base.Json;
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source's roles and privileges hold in the mirror, on every route and at every position. */
+class SourceRolesIT {
+    private static final String DENIED = "42501";
+
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static Connection admin;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(18);
+        admin = postgres.connect("postgres");
+        update(admin, """
+                CREATE TABLE tickets (id int PRIMARY KEY, tenant text);
+                INSERT INTO tickets SELECT g, 't' || g % 3 FROM generate_series(1, 9) g;
+                ALTER TABLE tickets ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON tickets USING (tenant IN (current_user, current_setting('app.tenant', true)));
+                GRANT SELECT ON tickets TO PUBLIC;
+                CREATE TABLE staff (id int PRIMARY KEY, name text, pay int); INSERT INTO staff VALUES (1, 'a', 100);
+                CREATE TABLE plain (id int PRIMARY KEY); INSERT INTO plain VALUES (1);
+                CREATE ROLE t0; CREATE ROLE t2""");
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster.awaitPostgres();
+    }
+
+    @AfterAll
+    static void down() throws IOException, SQLException {
+        try (TestPostgres _ = postgres;
+                Connection _ = admin) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void drawnPrivilegesAndMembershipsGiveTheSourcesAnswers() throws SQLException {
+        change("""
+                CREATE ROLE g0; CREATE ROLE g1; CREATE ROLE g2; CREATE ROLE drawn LOGIN;
+                CREATE SCHEMA d; CREATE TABLE d.t (a int PRIMARY KEY, b int); INSERT INTO d.t VALUES (1, 2), (3, 4);
+                CREATE VIEW d.definer AS SELECT a FROM d.t; CREATE VIEW invoker WITH (security_invoker) AS SELECT b FROM d.t;
+                CREATE POLICY first ON d.t TO g0 USING (a = 1); CREATE POLICY second ON d.t TO g2 USING (a = 3)""");
+        var user = new User("drawn", "--as-source");
+        var random = new Random(Long.getLong("tidewater.seed", 1));
+        List<String> history = new ArrayList<>();
+        var outcomes = new TreeSet<String>();
+        try (Connection source = sourceAs("drawn");
+                Connection mirror = user.connect("live")) {
+            for (int round = 0; round < Integer.getInteger("tidewater.rounds", 15); round++) {
+                IntStream.range(0, 4).forEach(_ -> history.add(drawChange(random)));
+                update(mirror, "SET tidewater.min_position = " + commit(history.subList(4 * round, history.size())));
+                for (String role : List.of("NONE", "g0", "g1", "g2")) {
+                    for (String sql : List.of(
+                            "SELECT 1",
+                            "SET ROLE " + role,
+                            "SELECT current_user, session_user, pg_has_role('g1', 'USAGE'), pg_has_role('g2', 'SET')",
+                            "SELECT has_schema_privilege('d', 'USAGE')",
+                            "SELECT a FROM d.t ORDER BY 1",
+                            "SELECT * FROM d.t ORDER BY 1",
+                            "SELECT count(*) FROM d.t",
+                            "SELECT * FROM d.definer ORDER BY 1",
+                            "SELECT * FROM invoker ORDER BY 1",
+                            "RESET ROLE")) {
+                        String expected = outcome(source, sql);
+                        outcomes.add(expected);
+                        assertThat(outcome(mirror, sql))
+                                .as("%s as %s after %s", sql, role, history)
+                                .isEqualTo(expected);
+                    }
+                }
+            }
+        }
+        assertThat(outcomes).contains(DENIED, "[1, 3]", "[1|2, 3|4]");
+    }
+
+    private static String drawChange(Random random) {
+        String role = pick(random, "g0", "g1", "g2", "drawn");
+        String grantee = pick(random, role, role, role, "PUBLIC");
+        String privilege = pick(
+                random,
+                "SELECT ON d.t",
+                "SELECT (a) ON d.t",
+                "SELECT (b) ON d.t",
+                "USAGE ON SCHEMA d",
+                "USAGE ON SCHEMA d",
+                "SELECT ON d.definer",
+                "SELECT ON invoker");
+        String[] membership = pick(random, "g0 drawn", "g1 drawn", "g1 g0", "g2 g1", "pg_read_all_data g2")
+                .split(" ", -1);
+        return switch (random.nextInt(12)) {
+            case 0, 1, 2 -> "GRANT %s TO %s".formatted(privilege, grantee);
+            case 3, 4 -> "REVOKE %s FROM %s".formatted(privilege, grantee);
+            case 5, 6, 7 ->
+                "GRANT %s TO %s WITH INHERIT %s, SET %s"
+                        .formatted(membership[0], membership[1], random.nextBoolean(), random.nextInt(4) > 0);
+            case 8 -> "REVOKE %s FROM %s".formatted(membership[0], membership[1]);
+            case 9 -> "ALTER ROLE %s %s".formatted(role, pick(random, "BYPASSRLS", "NOBYPASSRLS", "NOBYPASSRLS"));
+            case 10 ->
+                "ALTER TABLE d.t %s ROW LEVEL SECURITY"
+                        .formatted(pick(random, "ENABLE", "DISABLE", "FORCE", "NO FORCE"));
+            default ->
+                "ALTER TABLE %s OWNER TO %s"
+                        .formatted(pick(random, "d.t", "d.definer"), pick(random, role, "postgres"));
+        };
+    }
+
+    @Test
+    void drawnSettingsRolesAndRollbacksActAsAtTheSource() throws SQLException {
+        change("CREATE ROLE pool LOGIN; GRANT t0 TO pool; ALTER ROLE pool SET app.region = 'north'");
+        var user = new User("pool", "--as-source");
+        var random = new Random(Long.getLong("tidewater.seed", 1));
+        for (int session = 0; session < 10; session++) {
+            List<String> history = new ArrayList<>();
+            try (Connection source = sourceAs("pool");
+                    Connection mirror = user.connect("live")) {
+                for (int step = 0; step < 80; step++) {
+                    String sql = drawSessionStep(random);
+                    history.add(sql);
+                    assertThat(outcome(mirror, sql)).as("%s", history).isEqualTo(outcome(source, sql));
+                }
+            }
+        }
+    }
+
+    private static String drawSessionStep(Random random) {
+        String name = pick(random, "app.tenant", "app.tenant", "App.Region");
+        String tenant = pick(random, "t1", "t2");
+        String role = pick(random, "t0", "t0", "none", "pool", "t2", "absent");
+        return pick(
+                random,
+                "BEGIN",
+                "BEGIN",
+                "COMMIT",
+                "ROLLBACK",
+                "ROLLBACK",
+                "SAVEPOINT s",
+                "ROLLBACK TO s",
+                pick(random, "RESET ALL", "DISCARD ALL", "RESET ROLE", "RESET " + name, "SET role TO DEFAULT"),
+                "SET %s %s = '%s'".formatted(pick(random, "LOCAL", "SESSION"), name, tenant),
+                "SET %s ROLE %s".formatted(pick(random, "LOCAL", ""), role),
+                "SELECT set_config('%s', %s, %s)"
+                        .formatted(name, pick(random, "'" + tenant + "'", "NULL"), random.nextBoolean()),
+                "SELECT set_config('%s', lower('%s'), %s)".formatted(name, tenant, random.nextBoolean()),
+                "SELECT pg_catalog.set_config('role', '%s', true), set_config('%s', '%s'::text, %s) AS b"
+                        .formatted(role, name, tenant, random.nextBoolean()),
+                "SELECT current_setting('%s'%s), current_setting('role'), current_user"
+                        .formatted(name, pick(random, "", ", true")),
+                "SHOW " + pick(random, "role", name),
+                "SELECT id FROM tickets ORDER BY 1",
+                "SELECT id FROM tickets ORDER BY 1",
+                "SELECT id FROM tickets ORDER BY 1");
+    }
+
+    @Test
+    void onePreparedStatementServesEachTenantOfAPoolItsOwnRows() throws SQLException {
+        change("CREATE ROLE web LOGIN; GRANT t0 TO web");
+        try (Connection mirror = new User("web", "tickets").connect("live");
+                PreparedStatement enter = mirror.prepareStatement(
+                        "SELECT set_config('role', ?, true), set_config('app.tenant', 't' || ?, ?)");
+                PreparedStatement enterFast =
+                        mirror.prepareStatement("SELECT set_config('role', ?, true), set_config('app.tenant', ?, ?)");
+                PreparedStatement sum = mirror.prepareStatement("SELECT sum(id) FROM tickets")) {
+            mirror.setAutoCommit(false);
+            for (int i = 0; i < 60; i++) {
+                PreparedStatement either = i % 5 == 0 ? enter : enterFast;
+                either.setString(1, i % 4 < 2 ? "none" : "t0");
+                either.setString(2, (i % 5 == 0 ? "" : "t") + (1 + i % 2));
+                either.setBoolean(3, true);
+                either.executeQuery().close();
+                try (ResultSet total = sum.executeQuery()) {
+                    total.next();
+                    assertThat(total.getInt(1)).isEqualTo((i % 2 == 0 ? 12 : 15) + (i % 4 < 2 ? 0 : 18));
+                }
+                mirror.commit();
+            }
+        }
+    }
+
+    @Test
+    void aRevocationReachesPausedAppliedOldSnapshotsCursorsAndTakenRoles() throws SQLException {
+        change("""
+                CREATE ROLE viewers; CREATE ROLE leaver LOGIN IN ROLE viewers;
+                CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans SELECT generate_series(1, 1000); GRANT SELECT ON plans TO viewers""");
+        var user = new User("leaver", "--as-source");
+        cluster.run("pause apply").succeeded();
+        try (Connection applied = user.connect("applied");
+                Connection block = user.connect("live");
+                Connection holder = user.connect("live");
+                Connection taker = user.connect("live")) {
+            update(block, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            update(taker, "SET ROLE viewers");
+            update(holder, "DECLARE held CURSOR WITH HOLD FOR SELECT id FROM plans");
+            for (Connection each : List.of(applied, block, taker)) {
+                assertThat(outcome(each, "SELECT count(*) FROM plans")).isEqualTo("[1000]");
+            }
+
+            update(admin, "REVOKE viewers FROM leaver");
+
+            for (Connection each : List.of(applied, block, taker)) {
+                Eventually.until(
+                        "it is closed",
+                        () -> outcome(each, "SELECT count(*) FROM plans").equals(DENIED));
+            }
+            Eventually.until(
+                    "the cursor ends",
+                    () -> outcome(holder, "FETCH 1 FROM held").equals(DENIED));
+            assertThat(outcome(taker, "RESET ROLE")).isEqualTo("done");
+        } finally {
+            cluster.run("resume apply").succeeded();
+        }
+    }
+
+    @Test
+    void aStricterPolicyEndsACursorAndAnUnrelatedChangeDoesNot() throws SQLException, InterruptedException {
+        change("""
+                CREATE ROLE pager LOGIN; CREATE TABLE pages (id int PRIMARY KEY); INSERT INTO pages SELECT generate_series(1, 1000);
+                GRANT SELECT ON pages TO pager; ALTER TABLE pages ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON pages USING (id > 0)""");
+        try (Connection mirror = new User("pager", "--as-source").connect("live")) {
+            update(mirror, "DECLARE held CURSOR WITH HOLD FOR SELECT id FROM pages ORDER BY 1");
+            change("GRANT SELECT ON plain TO pager");
+            Thread.sleep(1500);
+            assertThat(outcome(mirror, "FETCH 1 FROM held")).isEqualTo("[1]");
+
+            update(admin, "ALTER POLICY p ON pages USING (id > 5)");
+            Eventually.until(
+                    "the cursor ends",
+                    () -> outcome(mirror, "FETCH 1 FROM held").equals(DENIED));
+        }
+    }
+
+    @Test
+    void rowsThatCommitWithAStricterRuleAreNeverReadUnderTheOlder() throws SQLException {
+        change(
+                "CREATE ROLE racer LOGIN; CREATE TABLE race (id int PRIMARY KEY); CREATE POLICY p ON race USING (id < 0)");
+        try (Connection mirror = new User("racer", "--as-source").connect("live")) {
+            for (String stricter : List.of(
+                    "REVOKE SELECT ON race FROM racer",
+                    "ALTER TABLE race ENABLE ROW LEVEL SECURITY",
+                    "ALTER POLICY p ON race USING (id < 0)",
+                    "DROP POLICY p ON race")) {
+                update(
+                        mirror,
+                        "SET tidewater.min_position = "
+                                + commit(List.of(
+                                        "DELETE FROM race; GRANT SELECT ON race TO racer; ALTER POLICY p ON race USING (true)",
+                                        "ALTER TABLE race %s ROW LEVEL SECURITY"
+                                                .formatted(stricter.contains("POLICY") ? "ENABLE" : "DISABLE"))));
+                assertThat(outcome(mirror, "TABLE race")).isEqualTo("[]");
+                if (stricter.contains("ENABLE")) {
+                    update(admin, "ALTER POLICY p ON race USING (id < 0)");
+                }
+                update(admin, "BEGIN; INSERT INTO race VALUES (1); %s; COMMIT".formatted(stricter));
+                try (Connection owner = cluster.mirror("live")) {
+                    for (boolean arrived = false; !arrived; ) {
+                        arrived = !rows(owner, "TABLE race").isEmpty();
+                        assertThat(outcome(mirror, "TABLE race")).as(stricter).isIn("[]", DENIED);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void aSwappedModelStaysReadableInLiveAndInPausedApplied() throws SQLException {
+        change("CREATE ROLE bi LOGIN; CREATE TABLE model AS SELECT 1 AS n; GRANT SELECT ON model TO bi");
+        var user = new User("bi", "--as-source");
+        cluster.run("pause apply").succeeded();
+        try (Connection live = user.connect("live");
+                Connection applied = user.connect("applied")) {
+            update(admin, """
+                    BEGIN; CREATE TABLE model_new AS SELECT 2 AS n; ALTER TABLE model RENAME TO model_old;
+                    ALTER TABLE model_new RENAME TO model; GRANT SELECT ON model TO bi; COMMIT; DROP TABLE model_old""");
+            Eventually.until(
+                    "the new model is read", () -> outcome(live, "TABLE model").equals("[2]"));
+            update(live, "SET tidewater.min_position = " + commit(List.of()));
+
+            assertThat(outcome(live, "TABLE plain")).isEqualTo(DENIED);
+            assertThat(outcome(applied, "TABLE model")).isEqualTo("[1]");
+        } finally {
+            cluster.run("resume apply").succeeded();
+        }
+    }
+
+    @Test
+    void aPlainUserReadsWhatBothItsGrantsAndItsRoleAllow() throws SQLException {
+        change("CREATE ROLE t1 LOGIN; GRANT SELECT (id, name) ON staff TO t1; CREATE VIEW everyone AS TABLE tickets");
+        var user = new User("t1", "plain", "staff", "everyone");
+        try (Connection mirror = user.connect("live")) {
+            assertThat(outcome(mirror, "TABLE plain")).isEqualTo("[1]");
+            assertThat(outcome(mirror, "TABLE tickets")).isEqualTo(DENIED);
+            assertThat(outcome(mirror, "TABLE everyone")).isEqualTo(DENIED);
+            cluster.run("user grant t1 tickets").succeeded();
+            assertThat(outcome(mirror, "SELECT id FROM tickets ORDER BY 1")).isEqualTo("[1, 4, 7]");
+            assertThat(outcome(mirror, "SELECT name FROM staff")).isEqualTo("[a]");
+            assertThat(outcome(mirror, "SELECT 1 FROM staff WHERE pay > 0")).isEqualTo(DENIED);
+            assertThat(outcome(mirror, """
+                    SELECT has_table_privilege('staff', 'SELECT'), has_any_column_privilege('staff', 'SELECT'),
+                      has_column_privilege('staff', 'name', 'SELECT'), has_column_privilege('staff', 'pay', 'SELECT'),
+                      has_table_privilege('tickets', 'SELECT'), row_security_active('tickets'), row_security_active('staff')""")).isEqualTo("[f|t|t|f|t|t|f]");
+            assertThat(outcome(
+                            mirror,
+                            "SELECT column_name FROM information_schema.columns WHERE table_name = 'staff' ORDER BY 1"))
+                    .isEqualTo("[id, name]");
+
+            change("REVOKE SELECT (id, name) ON staff FROM t1");
+            assertThat(outcome(mirror, "SELECT pay FROM staff")).isEqualTo(DENIED);
+        }
+    }
+
+    @Test
+    void whatNoPolicyCanNarrowIsRefused() throws SQLException {
+        change("CREATE ROLE bulk LOGIN; GRANT SELECT ON plain TO bulk");
+        var user = new User("bulk", "--as-source", "--all", "--feeds");
+        try (Connection mirror = user.connect("live")) {
+            assertThat(outcome(mirror, "SELECT count(*) >= 0 FROM \"plain$changes\""))
+                    .isEqualTo("[t]");
+            assertThat(outcome(mirror, "TABLE \"tickets$changes\"")).isEqualTo(DENIED);
+            assertThat(outcome(mirror, "TABLE \"staff$changes\"")).isEqualTo(DENIED);
+            assertThat(outcome(mirror, """
+                    SELECT name, target_rows, pending_rows, pg_table_size(name::regclass) IS NULL FROM tidewater.tables
+                    WHERE name IN ('plain', 'staff', 'tickets') ORDER BY 1""")).isEqualTo("[plain|1|0|f, tickets|null|null|t]");
+            assertThat(outcome(mirror, "SET row_security = off; TABLE tickets")).isEqualTo(DENIED);
+        }
+        assertThat(user.loadFromCatalog("plain")).isEqualTo(200);
+        for (String table : List.of("tickets", "tickets$changes", "staff")) {
+            assertThat(user.loadFromCatalog(table)).as(table).isEqualTo(403);
+        }
+        assertThat(cluster.run("user grant bulk staff").err()).contains("grant tables there");
+    }
+
+    @Test
+    void theOwnerCanTakeAnyRoleAndThenHasItsLimits() throws SQLException {
+        try (Connection owner = cluster.mirror("live")) {
+            update(owner, "SET ROLE t2");
+            assertThat(outcome(owner, "SELECT id FROM tickets ORDER BY 1")).isEqualTo("[2, 5, 8]");
+            assertThat(outcome(owner, "TABLE plain")).isEqualTo(DENIED);
+            update(owner, "RESET ROLE");
+            assertThat(outcome(owner, "SELECT count(*) FROM tickets")).isEqualTo("[9]");
+        }
+    }
+
+    private static String pick(Random random, String... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    /** Its rows, or the code of its error. */
+    private static String outcome(Connection connection, String sql) {
+        try (Statement statement = connection.createStatement()) {
+            if (!statement.execute(sql)) {
+                return "done";
+            }
+            List<String> found = new ArrayList<>();
+            for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+                List<String> row = new ArrayList<>();
+                for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
+                    row.add(String.valueOf(rows.getString(i)));
+                }
+                found.add(String.join("|", row));
+            }
+            return found.toString();
+        } catch (SQLException e) {
+            return e.getSQLState();
+        }
+    }
+
+    /** Returns a position that includes the statements. One grant makes capture look, and one passes the position. */
+    private static String commit(List<String> statements) throws SQLException {
+        for (String statement : statements) {
+            update(admin, statement);
+        }
+        update(admin, "GRANT SELECT ON tickets TO PUBLIC");
+        String position =
+                rows(admin, "SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst();
+        update(admin, "GRANT SELECT ON tickets TO PUBLIC");
+        return position;
+    }
+
+    private static void change(String sql) throws SQLException {
+        String position = commit(List.of(sql));
+        try (Connection applied = cluster.mirror("applied")) {
+            update(applied, "SET tidewater.min_position = %s; SELECT tidewater_position()".formatted(position));
+        }
+    }
+
+    private static Connection sourceAs(String role) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/postgres?user=%s".formatted(postgres.port(), role));
+    }
+
+    private static final class User {
+        private final Map<String, String> variables;
+
+        User(String name, String... options) {
+            variables = Splitter.on("export ")
+                    .omitEmptyStrings()
+                    .trimResults()
+                    .withKeyValueSeparator(Splitter.on('=').limit(2))
+                    .split(cluster.run("user add " + name, options)
+                            .succeeded()
+                            .out()
+                            .replace("'", ""));
+        }
+
+        Connection connect(String database) throws SQLException {
+            URI url = URI.create(variables.get("TIDEWATER_LIVE_URL"));
+            String[] login = url.getUserInfo().split(":", 2);
+            return DriverManager.getConnection(
+                    "jdbc:postgresql://%s:%d/%s".formatted(url.getHost(), url.getPort(), database), login[0], login[1]);
+        }
+
+        int loadFromCatalog(String table) {
+            String prefix = Json.parse(get("/v1/config").body(), JsonNode.class)
+                    .at("/overrides/prefix")
+                    .asText();
+            return get("/v1/%s/namespaces/public/tables/%s".formatted(prefix, table))
+                    .statusCode();
+        }
+
+        private HttpResponse<byte[]> get(String path) {
+            URI catalog = URI.create(cluster.addresses().variables().get("TIDEWATER_CATALOG_URI"));
+            try (HttpClient http = HttpClient.newHttpClient()) {
+                return http.sendAsync(
+                                HttpRequest.newBuilder(catalog.resolve(path))
+                                        .header("Authorization", "Bearer " + variables.get("TIDEWATER_CATALOG_TOKEN"))
+                                        .build(),
+                                HttpResponse.BodyHandlers.ofByteArray())
+                        .join();
+            }
+        }
+    }
+}
