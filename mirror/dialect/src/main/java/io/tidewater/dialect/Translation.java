@@ -10,6 +10,7 @@ import java.util.function.Function;
  *
  * @param plan what the SQL was written from
  * @param guarded the relations that its reader needs grants on, which leaves out most that only a view reads
+ * @param hidesRows whether its scans read rows that its reader may learn nothing of, not even their number
  * @param isVolatile whether two runs on the same rows with the same binding may differ
  */
 public record Translation(
@@ -19,6 +20,7 @@ public record Translation(
         List<ResultColumn> columns,
         List<ScanPlan> scans,
         List<Relation> guarded,
+        boolean hidesRows,
         boolean isVolatile,
         Function<Execution, Binding> binder) {
 

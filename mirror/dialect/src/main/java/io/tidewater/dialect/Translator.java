@@ -6,6 +6,7 @@ import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.duckdb.PlanWriter;
 import io.tidewater.dialect.duckdb.Prefixes;
 import io.tidewater.dialect.function.ConventionRules;
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -61,6 +62,7 @@ public final class Translator {
                     query.parameterTypes(),
                     query.columns(),
                     query.guarded(),
+                    !Barrier.allIn(query.plan()).isEmpty(),
                     request.catalog()::appliesFilters,
                     0);
         } catch (StackOverflowError e) {
@@ -93,7 +95,7 @@ public final class Translator {
 
     /** Of a plan that was made from a translated one, with the same parameters. It keeps that one's result columns. */
     public static Translation derived(Translation from, Plan.Select plan, Predicate<Relation.Table> appliesFilters) {
-        return write(plan, from.parameterTypes(), from.columns(), from.guarded(), appliesFilters, 0);
+        return write(plan, from.parameterTypes(), from.columns(), from.guarded(), from.hidesRows(), appliesFilters, 0);
     }
 
     /**
@@ -105,7 +107,13 @@ public final class Translator {
             Translation from, PgException failure, int attempts, Predicate<Relation.Table> appliesFilters) {
         return Prefixes.isTooShort(failure)
                 ? Optional.of(write(
-                        from.plan(), from.parameterTypes(), from.columns(), from.guarded(), appliesFilters, attempts))
+                        from.plan(),
+                        from.parameterTypes(),
+                        from.columns(),
+                        from.guarded(),
+                        from.hidesRows(),
+                        appliesFilters,
+                        attempts))
                 : Optional.empty();
     }
 
@@ -114,6 +122,7 @@ public final class Translator {
             List<SqlType> parameterTypes,
             List<ResultColumn> columns,
             List<Relation> guarded,
+            boolean hidesRows,
             Predicate<Relation.Table> appliesFilters,
             int attempt) {
         PlanWriter.Written written = PlanWriter.write(ScanFilters.apply(plan, appliesFilters), attempt);
@@ -135,6 +144,7 @@ public final class Translator {
                 columns,
                 scanPlans,
                 guarded,
+                hidesRows,
                 written.isVolatile(),
                 execution -> bind(Evaluator.of(execution), parameters, hints));
     }

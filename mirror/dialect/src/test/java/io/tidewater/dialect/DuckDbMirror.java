@@ -63,33 +63,42 @@ final class DuckDbMirror implements AutoCloseable {
     }
 
     Answer answer(Probe probe, ZoneId zone, int sourceVersion) {
+        int[] marks = {0};
+        String sql = probe.parameters().isEmpty()
+                ? probe.sql()
+                : Pattern.compile("\\?").matcher(probe.sql()).replaceAll(_ -> "\\$" + ++marks[0]);
+        var catalog = new Catalog() {
+            @Override
+            public Optional<Relation> relation(String schema, String name) {
+                return table(name);
+            }
+
+            @Override
+            public int sourceVersion() {
+                return sourceVersion;
+            }
+
+            @Override
+            public boolean appliesFilters(Relation.Table table) {
+                return true;
+            }
+        };
+        return answer(sql, zone, catalog, new FixedExecution(probe.parameters()), ScanSql.Form.OPEN);
+    }
+
+    Optional<Relation> table(String name) {
+        return Optional.ofNullable(tables.get(name));
+    }
+
+    Answer answer(String sql, ZoneId zone, Catalog catalog, Execution execution, ScanSql.Form scans) {
         try {
-            int[] marks = {0};
-            String sql = probe.parameters().isEmpty()
-                    ? probe.sql()
-                    : Pattern.compile("\\?").matcher(probe.sql()).replaceAll(_ -> "\\$" + ++marks[0]);
             // A server splits each message first, which cuts its long names.
             String split = String.join(
                     "; ", Lexer.split(sql).stream().map(Lexer.Span::sql).toList());
-            Translation translation = Translator.translate(split, List.of(), zone, new Catalog() {
-                @Override
-                public Optional<Relation> relation(String schema, String name) {
-                    return Optional.ofNullable(tables.get(name));
-                }
-
-                @Override
-                public int sourceVersion() {
-                    return sourceVersion;
-                }
-
-                @Override
-                public boolean appliesFilters(Relation.Table table) {
-                    return true;
-                }
-            });
+            Translation translation = Translator.translate(split, List.of(), zone, catalog);
             for (int attempts = 1; ; attempts++) {
                 try {
-                    return run(translation, translation.bind(new FixedExecution(probe.parameters())), zone);
+                    return run(translation, translation.bind(execution), zone, scans);
                 } catch (PgException e) {
                     translation = Translator.again(translation, e, attempts, _ -> true)
                             .orElseThrow(() -> e);
@@ -102,11 +111,11 @@ final class DuckDbMirror implements AutoCloseable {
         }
     }
 
-    private Answer run(Translation translation, Binding binding, ZoneId zone) {
+    private Answer run(Translation translation, Binding binding, ZoneId zone, ScanSql.Form scans) {
         String sql = Pattern.compile("tidewater_scan\\((\\d+)\\)")
                 .matcher(translation.sql())
-                .replaceAll(scan ->
-                        Matcher.quoteReplacement(ScanSql.of(translation, binding, Integer.parseInt(scan.group(1)))));
+                .replaceAll(scan -> Matcher.quoteReplacement(
+                        ScanSql.of(translation, binding, Integer.parseInt(scan.group(1)), scans)));
         // The driver misreads early and infinite dates, so they come as the engine's text, after the name of their
         // type.
         String columns = IntStream.rangeClosed(1, translation.columns().size())

@@ -12,17 +12,27 @@ import java.util.stream.Collectors;
 
 /** SQL over a {@link DuckDbMirror}'s tables that does all that a scan's filter, semi-joins and limit allow. */
 record ScanSql(Relation.Table table) {
-    static String of(Translation translation, Binding binding, int index) {
+    enum Form {
+        /** A subquery that DuckDB may take apart. */
+        OPEN,
+        /** As with a real scan, no condition of the query moves ahead of its own. */
+        CLOSED,
+        /** The same without its semi-joins, which a real scan follows only where that pays. */
+        CLOSED_AND_WIDE
+    }
+
+    static String of(Translation translation, Binding binding, int index, Form form) {
         ScanPlan scan = translation.scans().get(index);
         String outputs = scan.outputs().stream()
                 .map(output -> ", f" + output.column().id() + " AS " + output.name())
                 .collect(Collectors.joining());
         String partners = scan.semiJoins().stream()
+                .filter(_ -> form != Form.CLOSED_AND_WIDE)
                 .map(join -> " AND f%d IN (SELECT f%d FROM %s)"
                         .formatted(join.columnId(), join.otherColumnId(), rows(translation, binding, join.otherScan())))
                 .collect(Collectors.joining());
         return "(SELECT true AS present" + outputs + " FROM " + rows(translation, binding, index) + " WHERE true"
-                + partners + ")";
+                + partners + (form == Form.OPEN ? ")" : " OFFSET 0)");
     }
 
     private static String rows(Translation translation, Binding binding, int index) {

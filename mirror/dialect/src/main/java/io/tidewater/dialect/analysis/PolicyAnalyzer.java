@@ -113,7 +113,9 @@ final class PolicyAnalyzer {
                 Node node = Parser.vettedExpression(policy.condition());
                 ExpressionAnalyzer expressions = analysis.expressions(Scope.TOP.inner(FromNamespace.of(
                         policy.table().then().name(), analysis.views.columnsThen(policy.table(), columns))));
-                return expressions.condition(expressions.perRow(node, "policy expressions"), "POLICY");
+                return PrintedKeys.compared(
+                        analysis.functions,
+                        expressions.condition(expressions.perRow(node, "policy expressions"), "POLICY"));
             });
         } catch (PgException e) {
             throw ViewAnalyzer.outside(e, reason -> RowSecurity.refusal(table.name(), policy.name(), reason));

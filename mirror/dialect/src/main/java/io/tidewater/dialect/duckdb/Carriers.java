@@ -42,7 +42,7 @@ public final class Carriers {
     }
 
     /** Of arrays, only those that the engine holds as lists of text can cross. */
-    static boolean canCarry(SqlType type) {
+    public static boolean canCarry(SqlType type) {
         return type.is(Kind.ARRAY)
                 ? type.engineName().equals("VARCHAR[]") && !type.element().is(Kind.NUMERIC)
                 : !type.is(Kind.RECORD);

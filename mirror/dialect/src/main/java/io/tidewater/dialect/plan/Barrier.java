@@ -1,6 +1,7 @@
 package io.tidewater.dialect.plan;
 
 import io.tidewater.dialect.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,6 +31,23 @@ public final class Barrier {
     public static boolean is(Plan step) {
         return step instanceof Plan.Select select
                 && select.arrangement().offset().equals(OFFSET);
+    }
+
+    /** Each before those within it. It leaves out the common tables that are defined elsewhere. */
+    public static List<Plan.Select> allIn(Plan plan) {
+        List<Plan.Select> found = new ArrayList<>();
+        plan.walk(step -> {
+            if (step instanceof Plan.Select select && is(select)) {
+                found.add(select);
+            }
+        });
+        return found;
+    }
+
+    /** Whether its outputs are slots of its input, as those of a policy's barrier are. */
+    public static boolean passesSlotsOn(Plan.Select select) {
+        return !select.outputs().isEmpty()
+                && select.outputs().stream().allMatch(output -> output.slot().equals(output.value()));
     }
 
     /** The same rows, open to their readers. */

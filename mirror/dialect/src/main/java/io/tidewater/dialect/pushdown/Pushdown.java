@@ -1,6 +1,7 @@
 package io.tidewater.dialect.pushdown;
 
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -42,6 +43,7 @@ public final class Pushdown {
     private final Set<Plan> arms = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final WindowedSlots windowed;
+    private final HiddenRows hidden;
 
     /** The step that is being visited, or else the whole plan. */
     private Plan step;
@@ -49,6 +51,7 @@ public final class Pushdown {
     private Pushdown(Plan plan, List<Plan.Scan> scans) {
         this.step = plan;
         this.windowed = new WindowedSlots(plan);
+        this.hidden = new HiddenRows(plan);
         windowed.forEach(flow::feeds);
         this.scans = scans.stream().map(scan -> scan.filtered(List.of())).toList();
         for (Plan.Scan scan : scans) {
@@ -147,12 +150,11 @@ public final class Pushdown {
             restrictScans(conjuncts, join.left(), padded || join.keepsRight());
             restrictScans(conjuncts, join.right(), padded || join.keepsLeft());
         } else if (item instanceof Plan.Select select
-                && select.from() instanceof Plan.Scan scan
-                && select.slots().containsAll(scan.slots())
-                && !scan.slots().isEmpty()
+                && select.slots().containsAll(select.from().slots())
+                && !select.from().slots().isEmpty()
                 && WindowedSlots.windows(select).isEmpty()) {
-            // It only adds computed columns or a condition to the scan's own slots.
-            restrictScans(conjuncts, scan, padded);
+            // It only adds computed columns or a condition to its input's own slots.
+            restrictScans(conjuncts, select.from(), padded);
         } else if (item instanceof Plan.Scan scan && scans.contains(scan)) {
             var reader = new ConditionReader(scan.slots());
             conjuncts.stream()
@@ -229,7 +231,7 @@ public final class Pushdown {
                     flow.feeds(here(input), here(output.slot()));
                 }
                 if (inputs.contains(input)
-                        && !arrangement.isCut()
+                        && (!arrangement.isCut() || Barrier.is(select))
                         && (arrangement.distinctOn().isEmpty()
                                 || arrangement.distinctOn().contains(input))
                         && windows.stream()
@@ -318,7 +320,7 @@ public final class Pushdown {
             for (Slot slot : scans.get(source).slots()) {
                 for (Slot target : flow.prunable(slot, false)) {
                     Integer index = scanOf.get(target);
-                    if (index != null && index != source) {
+                    if (index != null && index != source && hidden.mayNarrow(scans.get(source), scans.get(index))) {
                         hints.get(index).join(target, source, scans.get(source).column(slot));
                     }
                 }

@@ -30,6 +30,16 @@ public final class ScanConditions {
                 .build(new Condition.All(conditions.stream().map(reader::read).toList()), scan::column);
     }
 
+    /** The slot whose very value the expression has. */
+    public static Optional<Slot> slotOf(Expr value) {
+        return ConditionReader.Origin.exactly(value);
+    }
+
+    /** The expression without the operations around it that keep its value. */
+    public static Expr unchanged(Expr value) {
+        return ConditionReader.Origin.unchanged(value);
+    }
+
     public static boolean isStoredInOrder(Plan.Scan scan, Slot slot) {
         return !slot.type().is(Kind.ENUM)
                 && ColumnFilters.canFilter(scan.column(slot).type());

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.shape;
 
+import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
@@ -18,6 +19,11 @@ public final class Harmless {
 
     public static boolean cannotFail(Expr value) {
         return !value.contains(part -> part instanceof Call call && !isHarmless(call));
+    }
+
+    /** Whether it asks the session for more than who is asking, which is like a parameter. */
+    static boolean needsSession(Expr part) {
+        return part instanceof Expr.Hosted call && !CatalogFunction.IDENTIFYING.contains(call.function());
     }
 
     /** Without the casts that change no value. */

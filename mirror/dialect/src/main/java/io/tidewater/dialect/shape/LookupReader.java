@@ -60,7 +60,7 @@ final class LookupReader {
         List<Access> accesses = accesses();
         selects.getLast()
                 .walk(step -> unless(
-                        step.expressions().stream().noneMatch(value -> value.contains(Expr.Hosted.class::isInstance)),
+                        step.expressions().stream().noneMatch(value -> value.contains(Harmless::needsSession)),
                         "it asks about its session"));
         List<Expr> where = new ArrayList<>(sources.where);
         List<Optional<List<Expr>>> outers = new ArrayList<>();

@@ -47,7 +47,7 @@ final class ShapeReader {
         this.query = query;
         this.pinnedValues = pinnedValues;
         query.walk(step -> unless(
-                step.expressions().stream().noneMatch(value -> value.contains(Expr.Hosted.class::isInstance)),
+                step.expressions().stream().noneMatch(value -> value.contains(Harmless::needsSession)),
                 "it asks about its session"));
         unless(!query.isVolatile(), "it calls a volatile function");
         Plan below = query;

@@ -47,8 +47,12 @@ final class Explanation {
         explanation.add(read + "  " + RoughCost.of(query));
         query.plan().lookup().ifPresent(prepared -> explanation.describe(prepared.lookup()));
         query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
-        explanation.add("Route: " + route.route());
-        explanation.add("Maintained: " + route.maintained());
+        if (explanation.hidesRows()) {
+            explanation.add("Counts and route: not shown, since they would tell of hidden rows");
+        } else {
+            explanation.add("Route: " + route.route());
+            explanation.add("Maintained: " + route.maintained());
+        }
         if (verbose) {
             explanation.add("Shared as: " + query.plan().sql().strip());
             explanation.add("Engine SQL: " + query.plan().translation().sql());
@@ -85,7 +89,8 @@ final class Explanation {
     private void describe(ScanPlan plan, boolean ran) {
         Scan scan = query.scans().get(plan.index());
         Relation.Table table = plan.table();
-        add("  ->  Scan on %s.%s  (estimated rows=%d)".formatted(table.schema(), table.name(), scan.estimatedRows()));
+        String estimate = hidesRows() ? "" : "  (estimated rows=%d)".formatted(scan.estimatedRows());
+        add("  ->  Scan on %s.%s%s".formatted(table.schema(), table.name(), estimate));
         if (query.plan().requestIndex(plan.index()) < 0) {
             return;
         }
@@ -105,7 +110,16 @@ final class Explanation {
                     "Limit pushed down",
                     Stream.of(top.limit() + " by " + name(table, top.columnId()) + (top.descending() ? " DESC" : "")));
         }
-        ScanCounts counts = scan.counts();
+        if (!hidesRows()) {
+            describe(scan.counts(), ran);
+        }
+    }
+
+    private boolean hidesRows() {
+        return query.plan().translation().hidesRows();
+    }
+
+    private void describe(ScanCounts counts, boolean ran) {
         detail("Read through", counts.index().stream());
         detail(
                 "Files",

@@ -21,6 +21,9 @@ final class RoughCost {
 
     private static final long ROWS_PER_KEY_PREFIX = 10;
 
+    /** In place of an estimate that would count hidden rows. */
+    private static final long UNTOLD_ROWS = 1000;
+
     private final BoundQuery query;
 
     private RoughCost(BoundQuery query) {
@@ -66,7 +69,9 @@ final class RoughCost {
     }
 
     private long yielded(ScanPlan scan) {
-        return query.scans().get(scan.index()).estimatedRows();
+        return query.plan().translation().hidesRows()
+                ? UNTOLD_ROWS
+                : query.scans().get(scan.index()).estimatedRows();
     }
 
     /** Joins are taken to follow keys, and so to have the rows of their larger side. */
