@@ -4,7 +4,6 @@ import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgsql.lexer.NameRules;
-import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
 import java.util.Map;
@@ -76,19 +75,6 @@ public interface Catalog {
     /** The search path. */
     default List<String> searchedSchemas() {
         return List.of("public");
-    }
-
-    /** The qualified names that are on the search path but that it does not find. */
-    default List<String> hiddenNames() {
-        return List.of();
-    }
-
-    /**
-     * The same for the values of a type that names no relation or type, such as {@code regproc}. A name that is ambiguous
-     * finds nothing.
-     */
-    default List<String> hiddenNames(PrintedType type) {
-        return List.of();
     }
 
     /** The name that may stand before a schema's. */

@@ -32,7 +32,9 @@ public sealed interface Relation {
         public enum Standing {
             SOUND,
             UNCHECKED,
-            DIFFERING
+            DIFFERING,
+            /** It has no expression, since it is a {@code regclass} or the like. */
+            NAMING
         }
     }
 

@@ -137,6 +137,7 @@ public final class Translator {
                         hints.get(i).semiJoins()))
                 .toList();
         List<Expr> parameters = written.parameters();
+        SourceIds.keepApartFromCatalog(plan, scanPlans);
         return new Translation(
                 plan,
                 written.sql(),

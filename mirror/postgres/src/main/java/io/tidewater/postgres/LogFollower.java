@@ -308,7 +308,7 @@ final class LogFollower implements AutoCloseable {
             return;
         }
         copier.atCommit(end);
-        auditor.excludeUnseenDdl(end, transaction, changes.writtenNames());
+        auditor.excludeUnseenDdl(end);
         complete |= changes.hasListed()
                 && (stage == Stage.REBUILDING
                         ? copier.hasOnlyRefusedLeft()

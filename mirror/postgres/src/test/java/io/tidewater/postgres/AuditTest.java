@@ -14,7 +14,6 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.install.Receipts;
-import io.tidewater.postgres.rows.WrittenNames;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
@@ -173,8 +172,7 @@ class AuditTest extends OnEachVersion {
                 return receipts.writers().isEmpty();
             });
 
-            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand, 0, new WrittenNames()))
-                    .isInstanceOf(ResumeRequest.class);
+            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand)).isInstanceOf(ResumeRequest.class);
             assertThat(auditor.repairs()).isZero();
         }
     }

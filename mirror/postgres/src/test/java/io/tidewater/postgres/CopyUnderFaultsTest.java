@@ -37,14 +37,14 @@ class CopyUnderFaultsTest extends OnEachVersion {
     @Test
     void aRefillThatUnseenDdlRestartsLeavesNoProgressToResumeFrom() throws IOException {
         rig.sql("""
-                CREATE SCHEMA s; CREATE SEQUENCE s.a; CREATE TABLE t (id int PRIMARY KEY, r regclass);
-                INSERT INTO t SELECT generate_series(1, 5000), 's.a'""");
+                CREATE TYPE pair AS (a int); CREATE TABLE t (id int PRIMARY KEY, r pair);
+                INSERT INTO t SELECT generate_series(1, 5000), '(1)'""");
         rig.set("source.copy_rate", "5000");
         CopyGate gate = rig.holdCopy("t", Long.MAX_VALUE);
         rig.start();
         rig.settled();
         gate.moveTo(1);
-        rig.sql("ALTER SEQUENCE s.a RENAME TO b");
+        rig.sql("ALTER TYPE pair ADD ATTRIBUTE b int");
         rig.awaitCopiedRows(1);
         gate.moveTo(0);
         var first = refillOfT(rig.published());
@@ -52,7 +52,7 @@ class CopyUnderFaultsTest extends OnEachVersion {
                 Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
         LogSlot next = metalog.head().orElseThrow().slot().next();
 
-        rig.unannounced("ALTER SEQUENCE s.b RENAME TO c");
+        rig.unannounced("ALTER TYPE pair ADD ATTRIBUTE c int");
         Eventually.until(
                 "the refill starts again", () -> !refillOfT(rig.published()).equals(first));
 

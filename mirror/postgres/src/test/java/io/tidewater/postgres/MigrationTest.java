@@ -149,39 +149,6 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    void valuesThatNameAnObjectFollowItsRenameOrDrop() {
-        rig.sql("""
-                CREATE SCHEMA s; CREATE TABLE s.a (); CREATE VIEW s.b AS SELECT; CREATE TYPE s.pair AS (r regclass);
-                CREATE TABLE t (id int PRIMARY KEY, r regclass, several regtype[], p s.pair); CREATE TABLE untouched (c regconfig);
-                INSERT INTO t VALUES (1, 's.a', '{s.a}', '(s.b)'); INSERT INTO untouched VALUES ('english')""");
-        rig.start();
-        int untouched = MirrorRig.table(rig.settled(), "untouched").id();
-        rig.sql("ALTER TABLE s.a RENAME TO c");
-        rig.assertMirrored();
-        rig.sql("DROP VIEW s.b");
-        assertThat(MirrorRig.table(rig.assertMirrored(), "untouched").id()).isEqualTo(untouched);
-        rig.sql("ALTER SCHEMA s RENAME TO z");
-        rig.assertMirrored();
-    }
-
-    @Test
-    void soDoThoseWhoseObjectIsRenamedOrReplacedInPassing() {
-        rig.sql("""
-                CREATE SCHEMA s; CREATE TYPE s.pair AS (n int); CREATE TABLE s.a (id int NOT NULL, n int, m int);
-                CREATE UNIQUE INDEX by_id ON s.a (id); CREATE INDEX by_n ON s.a (n); CREATE INDEX by_m ON s.a (m);
-                CREATE TABLE t (id int PRIMARY KEY, r regclass[]); INSERT INTO t VALUES (1, '{s.pair,s.by_id,s.by_n,s.by_m}')""");
-        rig.start();
-        for (String ddl : List.of(
-                "ALTER TYPE s.pair RENAME TO couple",
-                "ALTER TABLE s.a ADD CONSTRAINT key PRIMARY KEY USING INDEX by_id",
-                "ALTER TABLE s.a ALTER n TYPE bigint",
-                "REINDEX INDEX CONCURRENTLY s.by_m")) {
-            rig.sql(ddl);
-            rig.assertMirrored();
-        }
-    }
-
-    @Test
     void aColumnOfAPartitionsRowTypeFollowsTheColumnsOfItsParent() {
         rig.sql("""
                 CREATE TABLE p (n int) PARTITION BY LIST (n); CREATE TABLE mid PARTITION OF p DEFAULT PARTITION BY LIST (n);
@@ -329,48 +296,6 @@ class MigrationTest extends OnEachVersion {
                 "ALTER TABLE t ALTER c SET NOT NULL; SET LOCAL event_triggers = off; ALTER TABLE t ALTER c TYPE int USING c * 100",
                 "VACUUM FULL t");
         rig.startCapture();
-        rig.assertMirrored();
-    }
-
-    @Test
-    void manyDifferentNamesTakeFewScansOfTheCatalogAndAreStillChecked() {
-        String own = SourceDatabase.of(rig.config()).name();
-        rig.set("source.audit_interval", "1h");
-        rig.sql(
-                "CREATE TABLE one (id serial PRIMARY KEY, r regclass); CREATE TABLE several (r regtype[]); CREATE SCHEMA s");
-        rig.sql("DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TYPE s.c%s AS ()', i); END LOOP; END $$");
-        rig.start();
-        rig.settled();
-        rig.stopCaptureButKeepItsDisk();
-        rig.unannounced("""
-                CREATE SEQUENCE #.scans; ALTER FUNCTION #.newly_named RENAME TO scan;
-                CREATE FUNCTION #.newly_named () RETURNS TABLE (catalog oid, id oid, writer xid) LANGUAGE sql
-                AS $$ SELECT nextval('#.scans'); SELECT * FROM #.scan() $$""".replace("#", own));
-        rig.sql("""
-                DO $$ BEGIN FOR i IN 1..100 LOOP
-                  INSERT INTO one (r) VALUES (('s.c' || i)::regclass); INSERT INTO several VALUES (ARRAY[('s.c' || i)::regtype, NULL]); COMMIT;
-                END LOOP; END $$""");
-        rig.unannounced("""
-                CREATE TYPE s.taken AS (); INSERT INTO one (r) VALUES ('s.taken'); INSERT INTO several VALUES ('{s.c1,s.taken}');
-                DROP TYPE s.taken; CREATE TYPE s.taken AS ()""");
-        rig.startCapture();
-        rig.assertMirrored();
-
-        assertThat(rig.query("SELECT nextval('%s.scans')".formatted(own)))
-                .singleElement()
-                .satisfies(scans -> assertThat(Long.parseLong(scans)).isBetween(2L, 99L));
-    }
-
-    @Test
-    @KnownBug(value = "Nothing tells when a role got its name", failsWith = "_former")
-    void aNewRoleWhoseNameAnotherTakesIsFollowed() {
-        String role = SourceDatabase.of(rig.config()).name() + "_taken";
-        rig.set("source.audit_interval", "1h");
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY, who regrole)");
-        rig.start();
-        rig.settled();
-        rig.sql("CREATE ROLE #; INSERT INTO t VALUES (1, '#'); ALTER ROLE # RENAME TO #_former; CREATE ROLE #"
-                .replace("#", role));
         rig.assertMirrored();
     }
 
@@ -600,18 +525,14 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    void namesAndViewsThatAreChangedUnseenAreNotServedAtTheNextCommit() {
+    void viewsThatAreChangedUnseenAreNotServedAtTheNextCommit() {
         rig.sql("""
-                CREATE DOMAIN d AS int; CREATE FUNCTION f() RETURNS int RETURN 1; CREATE SCHEMA s; CREATE SEQUENCE q;
-                CREATE TABLE types (id int PRIMARY KEY, r regtype); CREATE TABLE procs (id int PRIMARY KEY, r regproc);
-                CREATE TABLE classes (id int PRIMARY KEY, r regclass); CREATE TABLE other (id int);
-                INSERT INTO types VALUES (1, 'd'); INSERT INTO procs VALUES (1, 'f'); INSERT INTO classes VALUES (1, 'q');
+                CREATE TABLE other (id int);
                 CREATE VIEW replaced AS SELECT 1 n; CREATE VIEW renamed AS SELECT 1 n; CREATE VIEW kept AS SELECT 1 n""");
         rig.start();
         rig.settled();
         rig.stopCaptureButKeepItsDisk();
         rig.unannounced("""
-                ALTER DOMAIN d RENAME TO e; ALTER FUNCTION f SET SCHEMA s; DROP SEQUENCE q;
                 CREATE OR REPLACE VIEW replaced AS SELECT 2 n; ALTER VIEW renamed RENAME TO moved""");
         rig.sql("INSERT INTO other VALUES (1)");
         long inserted = rig.endOfLog();
@@ -627,9 +548,6 @@ class MigrationTest extends OnEachVersion {
         assertThat(definedViews(then)).containsExactly("kept");
         Eventually.until(
                 "the views are back", () -> definedViews(rig.published()).equals(List.of("kept", "moved", "replaced")));
-        assertThat(rig.contents())
-                .containsEntry("types", List.of("1|public.e"))
-                .containsEntry("procs", List.of("1|s.f"));
     }
 
     private static List<String> definedViews(Snapshot snapshot) {
@@ -638,92 +556,6 @@ class MigrationTest extends OnEachVersion {
                 .map(view -> view.heading().name())
                 .sorted()
                 .toList();
-    }
-
-    @Test
-    void aNewObjectHasNoNamesReadAgain() {
-        rig.sql("CREATE TABLE t (r regclass, several regtype[], owner regrole); INSERT INTO t VALUES ('pg_class')");
-        rig.start();
-        int id = MirrorRig.table(rig.settled(), "t").id();
-        rig.sql("CREATE TABLE u (id serial PRIMARY KEY, s text)", "CREATE TEMP TABLE brief ()");
-        rig.caughtUp();
-        rig.sql("DROP TABLE brief", "VACUUM FULL u");
-        rig.sql(
-                "INSERT INTO t VALUES ('pg_type', '{}', 'postgres'), (0, '{NULL}', 0), (99, '{{int}}', NULL), (NULL, NULL, NULL)");
-        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
-    }
-
-    @Test
-    void andOnlyTheFirstValueThatNamesItDoes() {
-        rig.sql("CREATE TABLE t (r regclass)");
-        rig.start();
-        String insert = "INSERT INTO t VALUES ('s.\"a.é\"')";
-        rig.sql("CREATE SCHEMA s CREATE TABLE \"a.é\" (); " + insert);
-        int id = MirrorRig.table(rig.settled(), "t").id();
-        rig.sql("TRUNCATE s.\"a.é\"", insert);
-        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
-    }
-
-    @Test
-    void aRegclassLosesTheNameOfAnObjectThatCaptureNeverSaw() {
-        rig.sql(
-                "CREATE TABLE t (id int PRIMARY KEY, r regclass); CREATE TABLE bag (r regtype[]); CREATE SEQUENCE kept");
-        rig.start();
-        rig.settled();
-        for (String unseen : List.of(
-                "CREATE SEQUENCE s; INSERT INTO t VALUES (1, 's'); DROP SEQUENCE s",
-                "CREATE SEQUENCE s; INSERT INTO t VALUES (2, 's'); DROP SEQUENCE s",
-                "CREATE SCHEMA a CREATE SEQUENCE s; INSERT INTO t VALUES (3, 'a.s'); ALTER SCHEMA a RENAME TO b",
-                "ALTER SEQUENCE kept RENAME TO brief; INSERT INTO t VALUES (4, 'brief'); ALTER SEQUENCE brief RENAME TO kept",
-                "CREATE DOMAIN d AS int; INSERT INTO bag SELECT '{int,d}' FROM generate_series(1, 2000); DROP DOMAIN d")) {
-            rig.unannounced(unseen);
-            Snapshot mirror = rig.settled();
-            assertThat(MirrorRig.rows(mirror, MirrorRig.table(mirror, "t")))
-                    .as(unseen)
-                    .isEqualTo(rig.query("SELECT id, replace(r::text, 'kept', 'public.kept') FROM t"));
-        }
-        assertThat(rig.contents()).containsEntry("bag", rig.query("TABLE bag"));
-    }
-
-    @Test
-    void soDoesOneWhoseNameAnotherHasTaken() {
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY, r regclass, types regtype[]); CREATE SCHEMA a CREATE SEQUENCE s");
-        rig.sql("CREATE SCHEMA b CREATE SEQUENCE s; CREATE SCHEMA c CREATE TABLE old () CREATE TABLE other ()");
-        rig.start();
-        rig.settled();
-        String swapTables =
-                "ALTER TABLE c.old RENAME TO x; ALTER TABLE c.other RENAME TO old; ALTER TABLE c.x RENAME TO other;";
-        String swapSchemas = "ALTER SCHEMA a RENAME TO x; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA x RENAME TO b;";
-        for (String unseen : List.of(
-                "CREATE SEQUENCE c.s; INSERT INTO t VALUES (1, 'c.s'); DROP SEQUENCE c.s; CREATE SEQUENCE c.s",
-                "CREATE DOMAIN c.d int; INSERT INTO t VALUES (2, NULL, '{int,c.d}'); DROP DOMAIN c.d; CREATE DOMAIN c.d int",
-                swapTables + "INSERT INTO t VALUES (3, 'c.old');" + swapTables,
-                swapSchemas + "INSERT INTO t VALUES (4, 'a.s');" + swapSchemas)) {
-            rig.unannounced(unseen);
-            rig.assertMirrored();
-        }
-    }
-
-    @Test
-    void andOneInASchemaThatTheMirrorMayNotUse() {
-        Roles.install(rig, false);
-        rig.sql("CREATE SCHEMA closed CREATE SEQUENCE kept");
-        Roles.as(rig, "owner", "CREATE TABLE t (id int PRIMARY KEY, r regclass)");
-        rig.startCapture();
-        Eventually.until("capture serves", () -> rig.report().serving());
-        rig.settled();
-        rig.unannounced("CREATE SEQUENCE closed.s; INSERT INTO t VALUES (1, 'closed.s'); DROP SEQUENCE closed.s");
-        assertThat(rig.contents()).containsEntry("t", rig.query("TABLE t"));
-    }
-
-    @Test
-    @KnownBug(value = "The names within a composite value are not checked", failsWith = "public.t")
-    void andOneInACompositeValue() {
-        rig.sql("CREATE TYPE pair AS (r regclass); CREATE TABLE t (id int PRIMARY KEY, p pair)");
-        rig.start();
-        rig.settled();
-        rig.unannounced("CREATE SEQUENCE s; INSERT INTO t VALUES (1, ROW('s')); DROP SEQUENCE s");
-        rig.assertMirrored();
     }
 
     @Test
@@ -737,15 +569,6 @@ class MigrationTest extends OnEachVersion {
         rig.sql("ALTER TABLE bag ALTER n SET NOT NULL");
         rig.startCapture();
         assertThat(MirrorRig.table(rig.assertMirrored(), "bag").id()).isEqualTo(id);
-    }
-
-    @Test
-    void aRegclassFollowsAnUnseenRename() {
-        rig.set("source.audit_interval", "1h");
-        rig.sql("CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, r regclass); INSERT INTO t VALUES (1, 's')");
-        rig.start();
-        rig.unannounced("ALTER SEQUENCE s RENAME TO renamed");
-        assertThat(rig.contents()).containsEntry("t", List.of("1|public.renamed"));
     }
 
     @Test

@@ -44,7 +44,7 @@ class SourceDigestsTest extends OnEachVersion {
                 CREATE TABLE relabelled AS SELECT 'new'::state AS v; CREATE TABLE widened AS SELECT (1, 2)::pair AS v;
                 CREATE TABLE thinned (v int) PARTITION BY LIST (v); CREATE TABLE thinned_1 PARTITION OF thinned DEFAULT;
                 INSERT INTO thinned VALUES (1);
-                CREATE TABLE written (id int PRIMARY KEY, v size, note text, kind regclass) PARTITION BY LIST (id);
+                CREATE TABLE written (id int PRIMARY KEY, v size, note text) PARTITION BY LIST (id);
                 CREATE TABLE written_1 PARTITION OF written DEFAULT""");
         rig.start();
         Snapshot before = rig.assertMirrored();

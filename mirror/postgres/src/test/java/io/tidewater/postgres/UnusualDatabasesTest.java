@@ -143,7 +143,7 @@ class UnusualDatabasesTest extends OnEachVersion {
     @Test
     void aTypeThatPostgresCannotSendInBinaryDoesNotStopTheStream() {
         rig.start();
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY, a aclitem[]); INSERT INTO t VALUES (1, '{postgres=r/postgres}')");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, a gtsvector[]); INSERT INTO t VALUES (1, '{}')");
         rig.assertMirrored();
     }
 
@@ -156,12 +156,12 @@ class UnusualDatabasesTest extends OnEachVersion {
             rig.sql("ALTER DATABASE %s SET %s".formatted(database, setting));
         }
         rig.sql(
-                "CREATE TABLE t (id int PRIMARY KEY, j jsonb, r regclass, i interval, f float8[])",
-                "INSERT INTO t VALUES (1, '1', 'pg_class', '1 year', ARRAY[0.1::float8 + 0.2])");
+                "CREATE TABLE t (id int PRIMARY KEY, j jsonb, i interval, f float8[])",
+                "INSERT INTO t VALUES (1, '1', '1 year', ARRAY[0.1::float8 + 0.2])");
         rig.start();
         rig.sql(
-                "INSERT INTO t SELECT 2, j, r, i, f FROM t",
-                "BEGIN; SET LOCAL quote_all_identifiers = on; ALTER TABLE t ADD d regclass DEFAULT 'pg_type'; COMMIT");
+                "INSERT INTO t SELECT 2, j, i, f FROM t",
+                "BEGIN; SET LOCAL quote_all_identifiers = on; ALTER TABLE t ADD d interval DEFAULT '1 day'; COMMIT");
         assertThat(rig.assertMirrored().tables().getFirst().columns().get(1).type())
                 .isEqualTo(ColumnType.other("jsonb"));
     }

@@ -67,6 +67,14 @@ final class ComputedColumns {
     }
 
     private static Expr value(Analysis analysis, Relation.Table table, Relation.Computed column, FromNamespace stored) {
+        if (column.standing() == Relation.Computed.Standing.NAMING) {
+            return failing(
+                    analysis,
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the column \"%s\" of table \"%s\" is not mirrored, since its type %s names the source's objects"
+                            .formatted(column.name(), table.name(), column.type()),
+                    column);
+        }
         String reason = "it needs an excluded column, a collation or a function of the source's own";
         SqlState state = SqlState.FEATURE_NOT_SUPPORTED;
         if (column.standing() == Relation.Computed.Standing.UNCHECKED) {
@@ -91,6 +99,10 @@ final class ComputedColumns {
         }
         String message = "the generated column \"%s\" of table \"%s\" cannot be computed here: %s"
                 .formatted(column.name(), table.name(), reason);
+        return failing(analysis, state, message, column);
+    }
+
+    private static Expr failing(Analysis analysis, SqlState state, String message, Relation.Computed column) {
         Expr failure = analysis.functions.call("#fail", Expr.text(state.code()), Expr.text(message));
         return Core.ifPresent(failure, Expr.nothing(column.type()));
     }

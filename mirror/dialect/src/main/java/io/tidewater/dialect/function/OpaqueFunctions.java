@@ -7,8 +7,6 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.InputForms;
 import io.tidewater.dialect.value.Numerics;
-import io.tidewater.dialect.value.QuotedNames;
-import io.tidewater.dialect.value.StoredNames;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgsql.PgException;
@@ -22,7 +20,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -63,16 +60,6 @@ final class OpaqueFunctions {
             }
             return text;
         });
-        table.scalar("#on_path(text, bool, text[], text[]) text")
-                .java((String text, Boolean array, List<String> schemas, List<String> hidden) ->
-                        each(text, array, new StoredNames(schemas, hidden)::ofType));
-        for (boolean array : new boolean[] {false, true}) {
-            table.scalar(otherOnPath(array) + "(text, text[], text[], text[]) text")
-                    .java((String text, List<String> schemas, List<String> types, List<String> hidden) ->
-                            each(text, array, name -> new StoredNames(schemas, types).ofOther(name, hidden)));
-        }
-        table.scalar("#quote_names(text, bool) text")
-                .java((String text, Boolean array) -> each(text, array, QuotedNames::in));
         table.scalar("#plain_money(text, bool) text")
                 .java((String text, Boolean array) -> each(text, array, money -> printMoney(readMoney(money))));
         table.scalar("#money_to_numeric(money) numeric").java((String text) -> readMoney(text));
@@ -145,20 +132,13 @@ final class OpaqueFunctions {
         Expr isArray = new Expr.Constant(type.is(Kind.ARRAY), SqlType.BOOL);
         if (scalar.identity() instanceof PrintedType printed
                 && printed.typeName().startsWith("reg")) {
-            Expr schemas = texts(functions.catalog().searchedSchemas());
-            Expr types = texts(functions.catalog().hiddenNames());
-            Expr names = printed == PrintedType.REGCLASS || printed == PrintedType.REGTYPE
-                    ? functions.call("#on_path", text, isArray, schemas, types)
-                    : functions.call(
-                            otherOnPath(type.is(Kind.ARRAY)),
-                            text,
-                            schemas,
-                            types,
-                            texts(functions.catalog().hiddenNames(printed)));
-            return Optional.of(
-                    ConventionRules.quotesAll(functions.conventions())
-                            ? functions.call("#quote_names", names, isArray)
-                            : names);
+            // Formats up to 3 stored these, with names that may be stale.
+            return Optional.of(Core.ifPresent(
+                    text,
+                    functions.call(
+                            "#fail",
+                            Expr.text(SqlState.FEATURE_NOT_SUPPORTED.code()),
+                            Expr.text("reading a stored " + scalar + " is not supported"))));
         } else if (scalar.identity() == PrintedType.MONEY) {
             return Optional.of(functions.call("#plain_money", text, isArray));
         }
@@ -169,14 +149,6 @@ final class OpaqueFunctions {
 
     private static String each(String text, boolean array, UnaryOperator<String> change) {
         return array ? PgArray.parse(text).map(change).toString() : change.apply(text);
-    }
-
-    private static String otherOnPath(boolean array) {
-        return array ? "#others_on_path" : "#other_on_path";
-    }
-
-    private static Expr texts(List<String> values) {
-        return new Expr.Constant(values, SqlType.TEXT.array());
     }
 
     /** Money is an integer, all of whose digits every {@code lc_monetary} prints. The C locale takes it for cents. */

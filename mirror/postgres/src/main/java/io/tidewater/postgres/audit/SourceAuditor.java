@@ -12,7 +12,6 @@ import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.VisibleTransactions;
-import io.tidewater.postgres.rows.WrittenNames;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.ExactReader;
@@ -122,10 +121,10 @@ public final class SourceAuditor implements AutoCloseable {
     }
 
     /** Called at the end of every transaction that is passed on. */
-    public void excludeUnseenDdl(long endOfCommit, int transaction, WrittenNames names) {
+    public void excludeUnseenDdl(long endOfCommit) {
         commitInHand = endOfCommit;
         unseenDdl.beforeCommit(endOfCommit);
-        unseenDdl.afterLook(names, transaction);
+
         hasLooked = true;
     }
 

@@ -9,7 +9,6 @@ import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Receipts;
-import io.tidewater.postgres.rows.WrittenNames;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.SourceTable;
@@ -43,24 +42,21 @@ final class UnseenDdl {
     /** See {@code versions} in {@code outline.sql}. */
     static final long SPELLINGS = 0;
 
-    private static final long INDEXES = 1;
-    private static final long NAMES = 2;
     private static final long VIEWS = 3;
-    private static final long REGCLASS = 2205;
 
     private final Environment environment;
     private final MirrorCatalog catalog;
     private final Receipts receipts;
     private final Copier.Requests requests;
     private final BiConsumer<MirroredTable, String> onDamage;
-    private final UnseenObjects objects;
+    private final UnseenViews views;
 
     /** By a table's oid, the places of the notices that it waits for. */
     private final Multimap<Long, Long> putOff = HashMultimap.create();
 
     private Map<Long, Long> versions = Map.of();
     private @Nullable Long sumOfVersions;
-    private String snapshot = "";
+
     private long lookedThrough;
     private long leastWorkNanos = Duration.ofMillis(1).toNanos();
     private long judgedNotice;
@@ -78,7 +74,7 @@ final class UnseenDdl {
         this.receipts = receipts;
         this.requests = requests;
         this.onDamage = onDamage;
-        this.objects = new UnseenObjects(catalog, receipts, requests);
+        this.views = new UnseenViews(catalog, receipts, requests);
     }
 
     /** What it changes commits with this transaction. */
@@ -99,27 +95,18 @@ final class UnseenDdl {
         judgedNotice = receipts.lastBrought();
     }
 
-    /** Comes after {@link #beforeCommit}, for the same transaction. */
-    void afterLook(WrittenNames names, int transaction) {
-        objects.checkValues(names.take(), transaction, lookedThrough);
-    }
-
     /** The oids of the tables that may have changed since the last look. */
     private Set<Long> look(long endOfCommit) {
         environment.sleep(Duration.ofNanos(Math.max(0, restedNanos - environment.nanoTime())));
         SourceConnection link = receipts.link();
         lookedThrough = SlotState.endOfLog(link);
         long start = environment.nanoTime();
-        Map.Entry<Long, String> seen = link.one(
-                "SELECT sum(version), pg_current_snapshot()::text FROM @mirror@.versions()",
-                row -> Map.entry(row.getLong(1), row.getString(2)));
-        String snapshotBefore = snapshot;
-        snapshot = seen.getValue();
+        Long seen = link.number("SELECT sum(version) FROM @mirror@.versions()");
         long end = environment.nanoTime();
         // Waiting for a processor or the network is no work for the source, and must not be waited for again.
         leastWorkNanos = Math.min(end - start, leastWorkNanos + leastWorkNanos / 8 + 1);
         restedNanos = end + Math.max(LEAST_REST.toNanos(), REST_PER_WORK * leastWorkNanos);
-        if (seen.getKey().equals(sumOfVersions)) {
+        if (seen.equals(sumOfVersions)) {
             return new HashSet<>();
         }
         Map<Long, Long> before = versions;
@@ -132,21 +119,14 @@ final class UnseenDdl {
                 .filter(oid -> !Objects.equals(before.get(oid), versions.get(oid)))
                 .collect(Collectors.toCollection(HashSet::new));
         if (sumOfVersions == null) {
-            changed.addAll(Set.of(NAMES, VIEWS));
+            changed.add(VIEWS);
             catalog.stored()
                     .tables()
                     .forEach(table -> changed.add(table.source().oid()));
         }
         sumOfVersions = versions.values().stream().mapToLong(Long::longValue).sum();
-        changed.remove(INDEXES);
-        if (catalog.noteIndexes(versions.getOrDefault(INDEXES, 0L))) {
-            objects.refill(Set.of(REGCLASS));
-        }
-        if (changed.remove(NAMES)) {
-            objects.checkNames(endOfCommit, snapshotBefore);
-        }
         if (changed.remove(VIEWS)) {
-            objects.checkViews(endOfCommit);
+            views.check(endOfCommit);
         }
         boolean respelled = changed.remove(SPELLINGS);
         changed.addAll(catalog.withSpellings().stream()

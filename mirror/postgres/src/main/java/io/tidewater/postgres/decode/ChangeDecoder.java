@@ -11,7 +11,6 @@ import io.tidewater.postgres.rows.PartialUpdate;
 import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.RowLimit;
 import io.tidewater.postgres.rows.UnfitValueException;
-import io.tidewater.postgres.rows.WrittenNames;
 import io.tidewater.postgres.schema.InPlaceDdl;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
@@ -160,10 +159,6 @@ public final class ChangeDecoder {
             case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
             default -> throw unknown(type);
         }
-    }
-
-    public WrittenNames writtenNames() {
-        return scratch.names;
     }
 
     RowEvents.Scratch newScratch() {

@@ -44,7 +44,7 @@ final class DoubtfulNotices {
             case Notice.Doubted(long oid) -> ask(oid, announce);
             case Notice.Renamed renamed -> {
                 renamed.changes().forEach(change -> copyAgain(change.object()));
-                catalog.refillNames(renamed.types());
+
                 catalog.withSpellings().stream()
                         .map(MirroredTable::source)
                         .filter(table -> table.isRespelledBy(renamed.spellings()))

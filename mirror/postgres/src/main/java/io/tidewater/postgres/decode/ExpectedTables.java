@@ -7,7 +7,6 @@ import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.Notice;
 import io.tidewater.postgres.slot.Message;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,8 +153,7 @@ final class ExpectedTables {
             case Notice.Dropped dropped -> expect(lookUp(dropped.oid()), Optional.empty());
             case Notice.Renamed renamed ->
                 catalog.withSpellings().stream()
-                        .filter(table ->
-                                !Collections.disjoint(table.source().spellings().keySet(), renamed.types()))
+                        .filter(table -> table.source().isRespelledBy(renamed.spellings()))
                         .forEach(table -> expect(table, Optional.empty()));
             case Notice.Doubted _,
                     Notice.Rewriting _,

@@ -3,7 +3,6 @@ package io.tidewater.postgres.decode;
 import io.tidewater.postgres.rows.PartialUpdate;
 import io.tidewater.postgres.rows.RowLimit;
 import io.tidewater.postgres.rows.ValueDecoder;
-import io.tidewater.postgres.rows.WrittenNames;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.slot.Intake;
 import io.tidewater.postgres.slot.Message;
@@ -11,7 +10,6 @@ import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the inserts, updates and deletes of one relation into the mirror's changes. */
@@ -31,7 +29,7 @@ final class RowEvents {
         final Tuple before = new Tuple();
         final Tuple after = new Tuple();
         final RowWriter row = new RowWriter();
-        final WrittenNames names = new WrittenNames();
+
         final RowLimit limit;
 
         Scratch(RowLimit limit) {
@@ -48,8 +46,6 @@ final class RowEvents {
     private final Tuple after;
     private final RowWriter row;
     private final RowLimit limit;
-    private final WrittenNames names;
-    private final int[] namingColumns;
 
     RowEvents(MirroredTable table, int[] cells, Scratch scratch) {
         this.table = table;
@@ -67,10 +63,6 @@ final class RowEvents {
         this.after = scratch.after;
         this.row = scratch.row;
         this.limit = scratch.limit;
-        this.names = scratch.names;
-        this.namingColumns = IntStream.range(0, cells.length)
-                .filter(i -> table.source().columns().get(i).namesObjects())
-                .toArray();
     }
 
     /** Returns false if the event does not say enough to keep the table right. */
@@ -152,11 +144,6 @@ final class RowEvents {
         }
         if (keyless) {
             row.addLong(0);
-        }
-        for (int i : namingColumns) {
-            if (after.hasValue(cells[i])) {
-                names.add(table.source().columns().get(i).type(), after.text(cells[i]));
-            }
         }
     }
 }

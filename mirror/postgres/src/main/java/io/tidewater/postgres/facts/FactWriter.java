@@ -34,7 +34,6 @@ public final class FactWriter {
                 new DefaultSettings(url),
                 PolledFact.exclusions(),
                 names.fact(),
-                PolledFact.namesakes(),
                 PolledFact.roles(),
                 PolledFact.comments(),
                 PolledFact.foreignKeys(),

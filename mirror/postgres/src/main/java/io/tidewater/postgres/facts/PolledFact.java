@@ -6,7 +6,6 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.ForeignKey;
-import io.tidewater.table.schema.Namesake;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceRoutine;
@@ -43,31 +42,6 @@ final class PolledFact implements Fact {
                 SELECT nspname, coalesce(json_agg(relname ORDER BY relname) FILTER (WHERE relname IS NOT NULL), '[]')::text
                 FROM pg_namespace n LEFT JOIN namesakes ON relnamespace = n.oid
                 WHERE nspname !~ '^pg_(toast|temp)' GROUP BY nspname""");
-    }
-
-    /** Each {@link Namesake}. Few databases have a column for which they matter. */
-    static Fact namesakes() {
-        return new PolledFact(Namesake.TOPIC, """
-                WITH kinds(kind, type) AS (
-                  SELECT kind, unnest(ARRAY[oid, typarray]) FROM pg_type JOIN (VALUES
-                    ('regproc', 'regproc'), ('regproc', 'regprocedure'), ('regoper', 'regoper'), ('regoper', 'regoperator'),
-                    ('regcollation', 'regcollation'), ('regconfig', 'regconfig'), ('regdictionary', 'regdictionary')
-                  ) naming(kind, type) ON oid = to_regtype(type)),
-                used AS MATERIALIZED (
-                  SELECT kind FROM kinds JOIN pg_attribute ON atttypid = type WHERE attrelid >= 16384
-                  UNION SELECT kind FROM kinds JOIN pg_type ON typbasetype = type),
-                objects(kind, id, schema, name, arguments) AS (
-                  SELECT 'regproc', oid, pronamespace, quote_ident(proname), proargtypes::oid[] FROM pg_proc WHERE 'regproc' IN (TABLE used)
-                  UNION ALL SELECT 'regoper', oid, oprnamespace, oprname::text, ARRAY[oprleft, oprright] FROM pg_operator WHERE 'regoper' IN (TABLE used)
-                  UNION ALL SELECT 'regcollation', oid, collnamespace, quote_ident(collname), NULL FROM pg_collation
-                  WHERE 'regcollation' IN (TABLE used) AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))
-                  UNION ALL SELECT 'regconfig', oid, cfgnamespace, quote_ident(cfgname), NULL FROM pg_ts_config WHERE 'regconfig' IN (TABLE used)
-                  UNION ALL SELECT 'regdictionary', oid, dictnamespace, quote_ident(dictname), NULL FROM pg_ts_dict WHERE 'regdictionary' IN (TABLE used))
-                SELECT kind || '.' || name, json_agg(json_build_object('type', kind, 'schema', nspname, 'name', name,
-                  'arguments', CASE WHEN arguments IS NULL THEN '' ELSE
-                    '(' || array_to_string(array_replace(arguments::regtype[]::text[], '-', 'NONE'), ',') || ')' END) ORDER BY id)::text
-                FROM objects JOIN pg_namespace n ON n.oid = schema WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)'
-                GROUP BY kind, name HAVING count(*) > 1 AND max(id::bigint) >= 16384""");
     }
 
     /** The record of {@link Exclusions}, which reading also brings up to date in the database. */

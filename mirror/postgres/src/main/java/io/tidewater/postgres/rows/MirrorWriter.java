@@ -163,8 +163,7 @@ public final class MirrorWriter {
             return !index.covers(table)
                     && !omittedValues.tracks(table)
                     && !unsettled.contains(table.id())
-                    && !table.isPartial()
-                    && !table.source().namesObjects();
+                    && !table.isPartial();
         }
 
         /** Only inserts, if the table has no key. */

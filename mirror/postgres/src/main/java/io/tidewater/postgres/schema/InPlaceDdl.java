@@ -92,7 +92,6 @@ public final class InPlaceDdl {
     public void renamed(Notice.Renamed notice) {
         notice.changes().forEach(catalog.authorship()::note);
         respellings.respelled(notice.spellings());
-        catalog.refillNames(notice.types());
     }
 
     private void settleDescriptions() {

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.schema;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
@@ -20,7 +21,6 @@ import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.SourceZones;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,8 +49,8 @@ public final class MirrorCatalog {
      * What is kept in the store.
      *
      * @param unproven absent up to version 0.3.0, which could lose changes, so that it means every table
-     * @param indexesVersion see {@link MirrorCatalog#noteIndexes}
      */
+    @JsonIgnoreProperties("indexes_version") // Up to version 0.4.0.
     public record Stored(
             int nextId,
             List<MirroredTable> tables,
@@ -60,7 +60,7 @@ public final class MirrorCatalog {
             Set<String> formerNames,
             Optional<Set<Integer>> unproven,
             Map<Long, Long> files,
-            long indexesVersion,
+
             Sightings sightings,
             Authorship.Stored authorship) {
         public static final Stored EMPTY = new Stored(
@@ -72,7 +72,6 @@ public final class MirrorCatalog {
                 Set.of(),
                 Optional.of(Set.of()),
                 Map.of(),
-                0,
                 Sightings.NONE,
                 Authorship.Stored.NONE);
 
@@ -98,7 +97,6 @@ public final class MirrorCatalog {
                     formerNames,
                     unproven,
                     files,
-                    indexesVersion,
                     sightings,
                     authorship);
         }
@@ -133,7 +131,7 @@ public final class MirrorCatalog {
     private boolean copiesAll;
 
     private int nextId;
-    private long indexesVersion;
+
     private Sightings sightings;
     private long revision;
     private long doubts;
@@ -144,7 +142,7 @@ public final class MirrorCatalog {
         this.absentees = new Absentees(stored.absentees());
         this.database = stored.database();
         this.nextId = stored.nextId();
-        this.indexesVersion = stored.indexesVersion();
+
         this.sightings = stored.sightings();
         this.formerNames = new FormerNames(stored.formerNames());
         this.files = new LeafFiles(stored.files());
@@ -168,7 +166,6 @@ public final class MirrorCatalog {
                 formerNames.stored(),
                 Optional.of(Set.copyOf(unproven)),
                 files.stored(byLeaf.keySet()),
-                indexesVersion,
                 sightings,
                 authorship.stored(oid -> byOid.containsKey(oid)
                         || database.get(SourceView.attributeName(oid)).isPresent()));
@@ -206,16 +203,6 @@ public final class MirrorCatalog {
             revision++;
         }
         files.note(now);
-    }
-
-    /** Takes a number that changes whenever an index may have been replaced, and returns whether it has changed. */
-    public boolean noteIndexes(long version) {
-        if (version == indexesVersion) {
-            return false;
-        }
-        indexesVersion = version;
-        revision++;
-        return true;
     }
 
     /** Rises whenever {@link #stored} changes. */
@@ -351,19 +338,6 @@ public final class MirrorCatalog {
             LOG.info("Reading {} again for its columns {}: {}", table.source(), columnNumbers, reason);
             redefine(table, table.awaitingRefill(columnNumbers));
             states.explain(table.id(), reason);
-        }
-    }
-
-    /** Objects that values of these types may name have other names, or are gone. */
-    public void refillNames(Set<Long> types) {
-        for (MirroredTable table : withSpellings()) {
-            Set<Integer> columns = table.source().columns().stream()
-                    .filter(column -> !Collections.disjoint(column.spelledBy(), types))
-                    .map(SourceColumn::number)
-                    .collect(Collectors.toSet());
-            if (!columns.isEmpty()) {
-                refill(table, columns, "an object that its values may name was renamed or dropped");
-            }
         }
     }
 

@@ -103,10 +103,10 @@ public sealed interface Notice {
     /**
      * Objects that tables depend on have changed without a lock on those: they were renamed or dropped, say.
      *
-     * @param types those whose values may name one of them, such as {@code regclass}
      * @param spellings the {@link SourceTable#spellings} that are new with that
      */
-    record Renamed(Set<Long> types, Map<Long, String> spellings, List<SharedChange> changes) implements Notice {
+    @JsonIgnoreProperties("types") // Up to version 0.4.0.
+    record Renamed(Map<Long, String> spellings, List<SharedChange> changes) implements Notice {
         public Renamed {
             changes = Objects.requireNonNullElse(changes, List.of());
         }

@@ -36,7 +36,6 @@ public final class Salvage {
                 Set.of(),
                 Optional.of(Set.of()),
                 Map.of(),
-                0,
                 Sightings.NONE,
                 Authorship.Stored.NONE));
     }
@@ -64,7 +63,6 @@ public final class Salvage {
                 Set.copyOf(formerNames),
                 catalog.unproven(),
                 catalog.files(),
-                catalog.indexesVersion(),
                 catalog.sightings(),
                 catalog.authorship());
     }

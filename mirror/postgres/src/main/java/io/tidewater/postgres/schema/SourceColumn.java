@@ -28,7 +28,6 @@ public record SourceColumn(
         Set<Long> spelledBy,
         Attributes attributes,
         long stamp) {
-    private static final long FIRST_USER_OID = 16384;
 
     public SourceColumn {
         spelledBy = Objects.requireNonNullElse(spelledBy, Set.of());
@@ -50,11 +49,6 @@ public record SourceColumn(
 
     public boolean isEnum() {
         return typeName.startsWith("enum ") || (typeName.startsWith("enum(") && !typeName.endsWith("[]"));
-    }
-
-    /** Whether it is a {@code regclass} or the like, or an array of one. */
-    public boolean namesObjects() {
-        return type < FIRST_USER_OID && !spelledBy.isEmpty();
     }
 
     /** The mirror's own type for the column, where one holds its ordinary values. */

@@ -120,10 +120,6 @@ public record SourceTable(
                 .anyMatch(it -> !others.getOrDefault(it.getKey(), it.getValue()).equals(it.getValue()));
     }
 
-    public boolean namesObjects() {
-        return !spellings.isEmpty() && columns.stream().anyMatch(SourceColumn::namesObjects);
-    }
-
     public boolean hasNameOf(SourceTable other) {
         return namespace.equals(other.namespace) && name.equals(other.name);
     }

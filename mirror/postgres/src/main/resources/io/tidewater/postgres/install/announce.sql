@@ -30,7 +30,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.emit_change (object oid, change jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @mirror@.emit(json_build_object('kind', 'renamed', 'types', '[]'::json, 'spellings', '{}'::json, 'changes',
+  PERFORM @mirror@.emit(json_build_object('kind', 'renamed', 'spellings', '{}'::json, 'changes',
     ARRAY[change || jsonb_build_object('object', object::bigint, 'writer', pg_current_xact_id()::text::bigint)]))
   WHERE @mirror@.is_convertible(change::text);
 END $$;
@@ -180,46 +180,21 @@ BEGIN
   PERFORM @mirror@.emit(coalesce(notice, json_build_object('kind', 'rewritten', 'oid', root::bigint)));
 END $$;
 
--- The types whose values may name an object of these catalogs.
-CREATE OR REPLACE FUNCTION @mirror@.naming_types (catalogs regclass[]) RETURNS bigint[] LANGUAGE sql STABLE AS $$
-  SELECT ARRAY(SELECT type::regtype::oid::bigint FROM (VALUES
-      ('regclass', '{pg_class,pg_constraint}'::regclass[]), ('regtype', '{pg_type,pg_class}'), ('regnamespace', '{}'),
-      ('regproc', '{pg_proc}'), ('regprocedure', '{pg_proc,pg_type,pg_class}'), ('regoper', '{pg_operator}'), ('regoperator', '{pg_operator,pg_type,pg_class}'),
-      ('regcollation', '{pg_collation}'), ('regconfig', '{pg_ts_config}'), ('regdictionary', '{pg_ts_dict}')
-    ) naming(type, named) WHERE catalogs && (named || '{pg_namespace,pg_extension}'::regclass[]))
-$$;
-
--- Tells of a command that may have changed how stored values print: an enum's label, a composite's fields, or the object of a regclass or the like.
+-- Tells of a command that may have changed how stored values print: an enum's label or a composite's fields.
 CREATE OR REPLACE FUNCTION @mirror@.announce_renames (event text, statement text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  catalogs regclass[];
-  spellings json;
-  types bigint[];
+DECLARE spellings json;
 BEGIN
   IF event = 'sql_drop' THEN
-    catalogs := ARRAY(SELECT DISTINCT classid FROM pg_event_trigger_dropped_objects()
-      WHERE NOT is_temporary AND objsubid = 0 AND (original OR normal OR classid = 'pg_class'::regclass));
     spellings := (SELECT json_object_agg(oid, @mirror@.spellings(ARRAY[reltype]) ->> oid::text) FROM pg_class
       WHERE oid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'composite type column')));
   ELSIF statement ~* 'rename|schema|attribute|SQL function' THEN
-    catalogs := ARRAY(SELECT DISTINCT classid FROM pg_event_trigger_ddl_commands() WHERE objsubid = 0 AND schema_name IS DISTINCT FROM 'pg_temp');
     spellings := (SELECT json_object_agg(id, spelling) FROM pg_event_trigger_ddl_commands(), LATERAL (
       SELECT oid, enumlabel::text FROM pg_enum WHERE classid = 'pg_type'::regclass AND enumtypid = objid AND xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions())))
       UNION ALL SELECT oid, @mirror@.spellings(ARRAY[reltype]) ->> oid::text FROM pg_class
       WHERE classid = 'pg_class'::regclass AND oid = objid AND relkind = 'c') changed(id, spelling) WHERE spelling IS NOT NULL);
   END IF;
-  -- A composite type is a relation too. And an index may be renamed after its constraint, or replaced by one with another oid.
-  IF event = 'ddl_command_end' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp' AND CASE
-    WHEN command_tag = 'REINDEX' THEN statement ~* 'concurrently'
-    WHEN classid = 'pg_type'::regclass THEN catalogs <> '{}' AND EXISTS (SELECT FROM pg_type WHERE oid = objid AND typtype = 'c')
-    WHEN command_tag = 'ALTER TABLE' AND statement ~* 'index|type|expression|SQL function' THEN EXISTS (
-      SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = objid AND c.xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions())))) END)
-  THEN
-    catalogs := catalogs || 'pg_class'::regclass;
-  END IF;
-  types := @mirror@.naming_types(catalogs);
-  IF types <> '{}' AND @mirror@.message_prefix() IS NOT NULL THEN
-    PERFORM @mirror@.emit(json_build_object('kind', 'renamed', 'types', types, 'spellings', coalesce(spellings, '{}')));
+  IF spellings IS NOT NULL AND @mirror@.message_prefix() IS NOT NULL THEN
+    PERFORM @mirror@.emit(json_build_object('kind', 'renamed', 'spellings', spellings));
   END IF;
 END $$;
 

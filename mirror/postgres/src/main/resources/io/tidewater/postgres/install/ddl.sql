@@ -205,7 +205,7 @@ BEGIN
   IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE', 'CREATE TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_routines(statement); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
-  IF event = 'sql_drop' OR tag ~ '^(ALTER|REINDEX)' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
+  IF event = 'sql_drop' OR tag ^@ 'ALTER' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
   PERFORM @mirror@.announce_access(event, tag, statement);
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
   IF event = 'ddl_command_end' AND tag = 'ALTER TYPE' AND statement ~* 'rename' AND @mirror@.message_prefix() IS NOT NULL THEN

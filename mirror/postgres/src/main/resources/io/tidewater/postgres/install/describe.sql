@@ -1,8 +1,7 @@
 -- Tables and columns as capture learns of them.
--- Whether DDL can change how a type's values print. Besides the database's own types, those that name objects can.
+-- Whether DDL can change how a type's values print.
 CREATE OR REPLACE FUNCTION @mirror@.is_spelled (type oid) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
-  SELECT type >= 16384 OR type = ANY ('{regclass,regtype,regproc,regprocedure,regoper,regoperator,regnamespace,regcollation,regconfig,regdictionary,regrole,aclitem,
-    _regclass,_regtype,_regproc,_regprocedure,_regoper,_regoperator,_regnamespace,_regcollation,_regconfig,_regdictionary,_regrole,_aclitem}'::regtype[])
+  SELECT type >= 16384
 $$;
 
 -- The transaction that last wrote a column's definition. A change of type writes its default too, and VACUUM FULL does not.
@@ -105,7 +104,6 @@ BEGIN RETURN (
 END $$;
 
 -- What decides how stored values print: the labels of enums and the fields of composites, however deeply nested.
--- A type that names objects stands for itself, and announce_renames tells of it. No trigger fires for a role, so those are listed.
 CREATE OR REPLACE FUNCTION @mirror@.spellings (types oid[]) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF types = '{}' THEN RETURN '{}'; END IF;
@@ -119,8 +117,6 @@ BEGIN
     WHERE @mirror@.is_spelled(part))
   SELECT coalesce(json_object_agg(id, spelling), '{}') FROM (
     SELECT id, label FROM @mirror@.labels(ARRAY(SELECT type FROM used))
-    UNION ALL SELECT type, '' FROM used WHERE type < 16384
-    UNION ALL SELECT oid, rolname::text FROM pg_roles WHERE EXISTS (SELECT FROM used WHERE type IN ('regrole'::regtype, 'aclitem'::regtype))
     UNION ALL SELECT typrelid, array_to_string(ARRAY(
       SELECT DISTINCT attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ',')
     FROM pg_type WHERE oid = ANY (ARRAY(SELECT type FROM used)) AND typrelid <> 0) AS spellings(id, spelling));
@@ -153,6 +149,8 @@ BEGIN RETURN (
       'oid', root::text, 'partitioned', CASE WHEN c.relkind = 'p' THEN 'true' END,
       'excluded', (SELECT json_agg(json_build_object('id', (hidden).number, 'name', (hidden).name))::text
         FROM @mirror@.hidden_columns(root) WHERE NOT allowed),
+      'naming', (SELECT json_agg(json_build_object('id', attnum, 'name', attname, 'type', described ->> 'type_name', 'not_null', described -> 'not_null') ORDER BY attnum)::text
+        FROM @mirror@.allowed_columns(root) a, @mirror@.describe_column(a) described WHERE @mirror@.names_objects(atttypid)),
       'generated', @mirror@.generated_columns(root), 'generations', @mirror@.generations(root))))
   FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = root AND @mirror@.obstacle(root) IS NULL);
 END $$;

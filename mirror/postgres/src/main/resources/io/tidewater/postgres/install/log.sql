@@ -50,13 +50,12 @@ BEGIN
       || ARRAY(SELECT 0::bigint WHERE @mirror@.maker((message ->> 'oid')::oid) <> ALL (@mirror@.own_transactions()));
   END IF;
   -- A copy of the database has no prefix, and so no message is written.
-  INSERT INTO @mirror@.receipts SELECT pg_current_xact_id(), place,
+  INSERT INTO @mirror@.receipts (writer, place, relation, subtransaction, files, written) SELECT pg_current_xact_id(), place,
     CASE WHEN current_setting('@mirror@.announcing', true) = 'on'
         -- Unless it tells that a table leaves the publication.
         AND NOT (message ->> 'kind' = 'described' AND message -> 'table' IS NULL) THEN NULL
       WHEN (message -> 'spellings')::jsonb <> '{}' THEN 0 ELSE (message ->> 'oid')::bigint END, subtransaction::xid,
     ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT unnest(replaced)),
-    ARRAY(SELECT json_array_elements_text(message -> 'types')::bigint),
     ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT attnum FROM pg_attribute
       WHERE attrelid = (message ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
   FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL;

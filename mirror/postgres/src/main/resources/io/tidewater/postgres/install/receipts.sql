@@ -16,9 +16,9 @@ DO $$ BEGIN
     ALTER TABLE @mirror@.receipts ADD IF NOT EXISTS relation bigint, ADD subtransaction xid;
   END IF;
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.receipts'::regclass AND attname = 'files') THEN
-    -- The files in which the notice found its table, and the types whose values it gives other names.
+    -- The files in which the notice found its table.
     -- A zero among the files means that it rewrote one which an earlier transaction had made.
-    ALTER TABLE @mirror@.receipts ADD files bigint[], ADD types bigint[];
+    ALTER TABLE @mirror@.receipts ADD files bigint[];
   END IF;
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.receipts'::regclass AND attname = 'written') THEN
     -- The numbers of the table's columns that its transaction had written, or else the oids with new spellings.

@@ -37,9 +37,24 @@ CREATE OR REPLACE FUNCTION @mirror@.sent_columns (root oid) RETURNS SETOF pg_att
     AND (attgenerated = '' OR (attgenerated = 's' AND current_setting('server_version_num')::int >= 180000))
 $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns (root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.allowed_columns (root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
   SELECT * FROM @mirror@.sent_columns(root)
   WHERE attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(root) WHERE NOT allowed)
+$$;
+
+-- Whether a type is or holds a regclass, an aclitem or the like. Such a value prints as a name that can change while its row does not.
+CREATE OR REPLACE FUNCTION @mirror@.names_objects (declared oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF declared < 10000 THEN RETURN EXISTS (SELECT FROM pg_type WHERE oid = declared AND (typname LIKE 'reg%' OR typname ^@ '_reg' OR typname LIKE '%aclitem')); END IF;
+  RETURN EXISTS (SELECT FROM pg_type t, LATERAL (
+      SELECT t.typelem UNION ALL SELECT t.typbasetype
+      UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+      UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part)
+    WHERE t.oid = declared AND CASE WHEN part <> 0 THEN @mirror@.names_objects(part) END);
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns (root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
+  SELECT * FROM @mirror@.allowed_columns(root) WHERE NOT @mirror@.names_objects(atttypid)
 $$;
 
 -- Empty unless the mirror can rely on the primary key: a deferrable one may hold a value twice for a while, and so may

@@ -5,6 +5,7 @@ import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Generation;
+import io.tidewater.table.schema.NamingColumn;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
@@ -49,9 +50,13 @@ record CatalogColumn(
     static NavigableMap<Integer, CatalogColumn> of(TableSchema table) {
         NavigableMap<Integer, CatalogColumn> columns = new TreeMap<>();
         table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), of(column, true)));
+        for (NamingColumn column : NamingColumn.of(table)) {
+            SqlType type = SqlType.parse(column.type());
+            columns.put(column.id(), new CatalogColumn(column.name(), type, -1, column.notNull(), 0, null));
+        }
         Map<Integer, Generation> declared = new HashMap<>();
         Generation.of(table).forEach(generation -> declared.put(generation.id(), generation));
-        for (Relation.Computed column : new Mirrored(table, false).computedColumns()) {
+        for (Relation.Computed column : new Mirrored(table, false).unloggedGenerations()) {
             SqlType type = column.type();
             Generation generation = declared.getOrDefault(
                     column.id(),

@@ -12,6 +12,7 @@ import io.tidewater.table.schema.ExcludedColumn;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.Generation;
+import io.tidewater.table.schema.NamingColumn;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,22 @@ public record Mirrored(TableSchema schema, boolean feed) {
 
     /** A feed has none, since a delete lacks the values to compute them from. */
     List<Relation.Computed> computedColumns() {
+        return Stream.concat(
+                        unloggedGenerations().stream(),
+                        feed
+                                ? Stream.empty()
+                                : NamingColumn.of(schema).stream()
+                                        .map(column -> new Relation.Computed(
+                                                column.id(),
+                                                column.name(),
+                                                SqlType.parse(column.type()),
+                                                null,
+                                                false,
+                                                Relation.Computed.Standing.NAMING)))
+                .toList();
+    }
+
+    List<Relation.Computed> unloggedGenerations() {
         return feed
                 ? List.of()
                 : GeneratedColumn.of(schema.attributes()).stream()
@@ -63,7 +80,10 @@ public record Mirrored(TableSchema schema, boolean feed) {
                 ? Set.of()
                 : Generation.of(schema).stream().map(Generation::id).collect(Collectors.toSet());
         return Stream.concat(
-                        computedColumns().stream().map(Relation.Computed::name),
+                        computedColumns().stream()
+                                .filter(column -> column.standing() != Relation.Computed.Standing.NAMING
+                                        || numbers.contains(column.id()))
+                                .map(Relation.Computed::name),
                         columns().stream()
                                 .filter(column -> numbers.contains(Column.place(column.id())))
                                 .map(Column::name))

@@ -16,7 +16,6 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.settings.Convention;
-import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
@@ -129,16 +128,6 @@ public final class RelationNamespace {
         @Override
         public List<String> searchedSchemas() {
             return path.schemas();
-        }
-
-        @Override
-        public List<String> hiddenNames() {
-            return namespace.hiddenNames(path);
-        }
-
-        @Override
-        public List<String> hiddenNames(PrintedType type) {
-            return Namesakes.hidden(namespace.database, type, path);
         }
 
         @Override
@@ -324,26 +313,6 @@ public final class RelationNamespace {
 
     private boolean hasName(QualifiedName name) {
         return types.get().contains(name) || isMirrored(name) || sourceNames.hasRelation(name.schema(), name.name());
-    }
-
-    /** The relations and types on the path that an earlier schema hides, as PostgreSQL prints them. */
-    private List<String> hiddenNames(SearchPath path) {
-        return Stream.of(
-                        mirrored.keySet().stream(),
-                        types.get().stream(),
-                        views.all().stream()
-                                .map(view -> new QualifiedName(
-                                        view.heading().namespace(),
-                                        view.heading().name())),
-                        sourceNames.unmirrored().entrySet().stream()
-                                .flatMap(schema -> schema.getValue().stream()
-                                        .map(name -> new QualifiedName(schema.getKey(), name))))
-                .flatMap(Function.identity())
-                .filter(name -> path.schemas().contains(name.schema())
-                        && !schemaOfType(name.name(), path).equals(Optional.of(name.schema())))
-                .map(QualifiedName::printed)
-                .sorted()
-                .toList();
     }
 
     boolean contains(Mirrored relation) {

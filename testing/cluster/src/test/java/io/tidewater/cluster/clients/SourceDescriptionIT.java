@@ -77,10 +77,10 @@ class SourceDescriptionIT {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SET search_path = sales, public; SELECT 'sales.leads'::regclass, 'public.leads'::regclass, pg_typeof(stage), pg_typeof(stages), about FROM leads ORDER BY id",
+                "SET search_path = sales, public; SELECT 'sales.leads'::regclass, 'public.leads'::regclass, pg_typeof(stage), pg_typeof(stages) FROM leads ORDER BY id",
                 "SET search_path = sales, public; SELECT to_regtype('stage'), to_regtype('public.stage'), 'stage[]'::regtype, to_regtype('finding'), enum_range(NULL::stage) FROM leads, public.leads p",
-                "SET search_path = sales; SELECT to_regtype('finding'), 'public.finding'::regtype, about FROM leads ORDER BY id",
-                "SELECT to_regtype('stage'), pg_typeof(stage), about FROM sales.leads ORDER BY id",
+                "SET search_path = sales; SELECT to_regtype('finding'), 'public.finding'::regtype FROM leads ORDER BY id",
+                "SELECT to_regtype('stage'), pg_typeof(stage) FROM sales.leads ORDER BY id",
                 "SET search_path = sales, public; SELECT nspname, pg_type_is_visible(t.oid) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typname = 'stage' ORDER BY 1",
                 "SELECT greatest(NULL, note, 'Y'), least(NULL, note, 'Y'), note::name < 'Y', greatest(note::name, 'Y') FROM leads ORDER BY id",
                 "SELECT format_type(atttypid, atttypmod), collname FROM pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'sizes'::regclass AND attnum > 0 ORDER BY attnum",

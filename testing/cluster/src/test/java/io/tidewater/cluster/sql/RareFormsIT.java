@@ -191,10 +191,27 @@ class RareFormsIT {
     }
 
     @Test
-    void namesInAnArrayFollowTheSearchPath() throws SQLException {
-        assertSame("SELECT tables FROM t ORDER BY id", "SELECT tables[1] FROM t WHERE id = 2");
-        onBoth("SET search_path = ext");
-        assertSame("SELECT tables FROM public.t ORDER BY id");
+    void aColumnThatNamesObjectsIsListedAndRefusedWhileTheOthersAreRead() throws SQLException {
+        change("""
+                CREATE TYPE target AS (r regclass); CREATE DOMAIN language AS regconfig;
+                CREATE TABLE hooks (p regprocedure PRIMARY KEY, n int, who regrole NOT NULL, t target, l language[], acl aclitem[], m int);
+                INSERT INTO hooks VALUES ('abs(int)', 1, 'postgres', ROW('t'), '{english}', '{postgres=r/postgres}', 2);
+                CREATE VIEW hooked AS SELECT n, who FROM hooks""");
+        awaitRow("SELECT n FROM hooks, hooked h(k)");
+
+        assertSame(
+                "SELECT count(*), sum(n), sum(m) FROM (TABLE hooks) h",
+                "SELECT n FROM hooked",
+                "SELECT attnum, attname, attnotnull FROM pg_attribute WHERE attrelid = 'hooks'::regclass AND attnum > 0 ORDER BY 1");
+        assertRefused(
+                "TABLE hooks",
+                "SELECT h FROM hooks h",
+                "SELECT n FROM hooks WHERE p IS NULL",
+                "SELECT who FROM hooked",
+                "SELECT tables[1] FROM t");
+        for (String column : List.of("p", "who", "t", "l", "acl")) {
+            assertRefused("SELECT %s::text FROM hooks".formatted(column));
+        }
     }
 
     @Test
@@ -356,66 +373,17 @@ class RareFormsIT {
     }
 
     @Test
-    void aStoredNameKeepsItsSchemaWhereANamesakeIsOnThePath() throws SQLException {
-        change("""
-                CREATE SCHEMA one; CREATE SCHEMA two; SET search_path = one; CREATE TYPE "a,b" AS ENUM ();
-                CREATE FUNCTION single("a,b", "a,b"[]) RETURNS int RETURN 1;
-                CREATE FUNCTION "Twice"(int) RETURNS int RETURN 1; CREATE FUNCTION "Twice"(text) RETURNS int RETURN 1;
-                CREATE FUNCTION same(int) RETURNS int RETURN 1; CREATE FUNCTION two.same(int) RETURNS int RETURN 1;
-                CREATE FUNCTION apart(int) RETURNS int RETURN 1; CREATE FUNCTION two.apart(text) RETURNS int RETURN 1;
-                CREATE FUNCTION public.overloaded() RETURNS int RETURN 1; CREATE FUNCTION public.overloaded(int) RETURNS int RETURN 1;
-                CREATE FUNCTION pi(int) RETURNS int RETURN 1; CREATE FUNCTION two.pi() RETURNS int RETURN 1;
-                CREATE OPERATOR !!! (RIGHTARG = int, FUNCTION = same); CREATE OPERATOR two.!!! (RIGHTARG = int, FUNCTION = same);
-                CREATE OPERATOR @@! (RIGHTARG = int, FUNCTION = "Twice"); CREATE OPERATOR @@! (RIGHTARG = text, FUNCTION = "Twice");
-                CREATE OPERATOR ||/ (RIGHTARG = text, FUNCTION = "Twice");
-                CREATE OPERATOR <!> (LEFTARG = "a,b", RIGHTARG = "a,b"[], FUNCTION = single);
-                CREATE TEXT SEARCH CONFIGURATION english (COPY = simple); CREATE TEXT SEARCH DICTIONARY simple (TEMPLATE = simple);
-                CREATE COLLATION "POSIX" FROM "C";
-                CREATE TABLE procs AS SELECT oid::int AS id, oid::regproc AS a, oid::regprocedure AS b, ARRAY[oid::regproc] AS c
-                  FROM pg_proc WHERE proname IN ('single', 'Twice', 'same', 'apart', 'pi', 'abs', 'overloaded');
-                CREATE TABLE opers AS SELECT oid::int AS id, oid::regoper AS a, oid::regoperator AS b
-                  FROM pg_operator WHERE oprname IN ('!!!', '@@!', '||/', '<!>', '^');
-                CREATE TABLE others AS SELECT 1 AS id, '{one.english,english}'::regconfig[] AS a,
-                  '{one.simple,simple}'::regdictionary[] AS b, ARRAY['one."POSIX"', '"POSIX"']::regcollation[] AS c""");
-        List.of("one.procs", "one.opers", "one.others").forEach(this::awaitReadable);
-        awaitRow("SELECT 1 FROM one.procs WHERE a::text = 'public.overloaded'");
+    void theSourcesIdOfAnObjectIsNeverLookedUpInTheMirrorsCatalog() throws SQLException {
+        change(
+                "CREATE TABLE audit AS SELECT 1 AS id, 'orders'::regclass::oid AS relid, ARRAY['state'::regtype::oid] AS types");
+        awaitReadable("audit");
 
-        for (String path : List.of("''", "one", "two", "one, two", "two, one", "two, one, pg_catalog")) {
-            onBoth("SET search_path = " + path);
-            assertSame(
-                    "SELECT a, b, c, a::text FROM one.procs ORDER BY id",
-                    "SELECT a, b FROM one.opers ORDER BY id",
-                    "SELECT a, b, c FROM one.others");
-        }
-    }
-
-    @Test
-    @KnownBug(value = "No event trigger lists such a namesake", failsWith = "the stored name", intermittent = true)
-    void andDoesSoFromTheCommitOfTheNamesake() throws SQLException {
-        change("""
-                CREATE FUNCTION handler() RETURNS int RETURN 1; CREATE TABLE handlers (id int PRIMARY KEY, f regproc);
-                INSERT INTO handlers VALUES (1, 'handler'); CREATE TABLE overloads (id int PRIMARY KEY)""");
-        awaitReadable("handlers");
-        update(source, "CREATE FUNCTION handler(int) RETURNS int RETURN 1; INSERT INTO overloads VALUES (1)");
-        awaitRow("SELECT f FROM handlers, overloads");
-
-        assertThat(rows(live, "SELECT f FROM handlers")).as("the stored name").containsExactly("public.handler");
-    }
-
-    @Test
-    @KnownBug(value = "Only the types of columns are known to be hidden", failsWith = "the argument's type")
-    void soDoesTheTypeOfAnArgument() throws SQLException {
-        change("""
-                CREATE SCHEMA near; CREATE SCHEMA far; CREATE TYPE near.mood AS ENUM (); CREATE TYPE far.mood AS ENUM ();
-                CREATE FUNCTION far.felt(far.mood) RETURNS int RETURN 1;
-                CREATE TABLE far.signatures (id int PRIMARY KEY, f regprocedure);
-                INSERT INTO far.signatures VALUES (1, 'far.felt(far.mood)')""");
-        onBoth("SET search_path = near, far");
-        awaitRow("SELECT f FROM far.signatures");
-
-        assertThat(rows(live, "SELECT f FROM far.signatures"))
-                .as("the argument's type")
-                .containsExactly("felt(far.mood)");
+        assertSame("TABLE audit", "SELECT id, 'audit'::regclass FROM audit");
+        assertRefused(
+                "SELECT relid::regclass FROM audit",
+                "SELECT id FROM audit WHERE relid = 'orders'::regclass",
+                "SELECT relname FROM audit JOIN pg_class ON oid = relid",
+                "SELECT format_type(types[1], NULL) FROM audit");
     }
 
     @Test
@@ -839,15 +807,10 @@ class RareFormsIT {
         change("""
                 CREATE VIEW spelt AS SELECT id AS zone, id::float8 AS double, e::varchar(3) AS varying, EXTRACT(year FROM i) AS year,
                   'a b'::text, i::interval day to second, now()::timestamp(2), substring(e FROM 2), true AS "Yes" FROM t WHERE id > 1""");
-        change("""
-                CREATE TABLE named (c regclass, y regtype[], p regprocedure, o regoperator, n regnamespace);
-                INSERT INTO named VALUES ('information_schema.tables', '{text,int,timestamptz,float8,ext.citext[]}', 'left(text,int)', '+(date,int)', 0)""");
         onBoth("SET quote_all_identifiers = on");
 
         assertSame(
                 "SELECT quote_ident('a'), format('%I %s', 'b', 'c'), 't'::regclass, 'ext'::regnamespace, 'state[]'::regtype, pg_typeof(e) FROM t",
-                "SELECT tables, tables[1]::text, to_json(tables) FROM t WHERE id = 2",
-                "SELECT c, y, p, o, n FROM named",
                 "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'spelt'::regclass AND attnum > 0 ORDER BY attnum");
         onBoth("SET search_path = ''");
         assertSame(

@@ -19,6 +19,6 @@ SELECT c.relname, has_table_privilege(c.oid, 'SELECT'), has_column_privilege(c.o
 SELECT typname, typtype, typcategory, typelem, typarray FROM pg_type WHERE typname IN ('inet', '_inet', 'daterange', 'record', 'money', 'int4')
 SELECT t.typname, r.rngsubtype::regtype FROM pg_type t JOIN pg_range r ON t.oid = r.rngtypid WHERE typname = 'tstzrange'
 SELECT 'events'::regclass, 'public'::regnamespace, ARRAY['int4'::regtype], ROW(1, 'a b')
-SELECT * FROM oddities
-SELECT id, o > 4, r::text, email = 'ada@EXAMPLE.com', email || '!', ms < '{é}', m < 'é'::"A Mood" FROM oddities WHERE m IS NOT NULL
+SELECT id, m, ms, o, email, x, booked FROM oddities
+SELECT id, o > 4, email = 'ada@EXAMPLE.com', email || '!', ms < '{é}', m < 'é'::"A Mood" FROM oddities WHERE m IS NOT NULL
 SELECT count(DISTINCT email), min(m), max(o) FROM oddities
