@@ -29,6 +29,9 @@ public interface Catalog {
     /** Throws unless the caller may run the source's function with this oid. */
     default void requireExecute(long function, String name, Actor caller) {}
 
+    /** The same for its schema, if a statement or a quoted body spells that out. */
+    default void requireSchemaOf(long function, String schema, Actor caller) {}
+
     /** As whom a {@code SECURITY DEFINER} function runs. */
     default Actor ownerOfFunction(long function) {
         return Actor.SESSION;
@@ -127,9 +130,14 @@ public interface Catalog {
         return List.of();
     }
 
-    /** The source's own routines of this name that the search path finds. */
+    /** The source's own operators or casts of this name that the search path finds. */
     default List<SourceRoutine> routines(String name) {
         return List.of();
+    }
+
+    /** Empty if the source has none of its own. */
+    default Optional<FunctionCatalog> sourceFunctions() {
+        return Optional.empty();
     }
 
     /** The overloads of a function that the server defines. They take the place of built-in ones of that name. */

@@ -3,6 +3,7 @@ package io.tidewater.dialect;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public sealed interface Relation {
     record View(String schema, String name, String sql) implements Relation {}
 
     /**
-     * A view of the source. Its query can read its {@code inputs} and nothing else.
+     * A view of the source. Its query can read its {@code inputs} and nothing else, and of the source's functions use its {@code calls}.
      *
      * @param invoker whether its reader needs grants on its inputs
      * @param barrier whether its reader's conditions may see only the rows that it shows
@@ -56,6 +57,7 @@ public sealed interface Relation {
             String sql,
             List<ResultColumn> columns,
             List<Bound> inputs,
+            List<SourceFunction.Ref> calls,
             boolean invoker,
             boolean barrier)
             implements Relation {

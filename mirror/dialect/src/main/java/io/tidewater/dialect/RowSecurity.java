@@ -2,6 +2,7 @@ package io.tidewater.dialect;
 
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
 
 /**
@@ -17,7 +18,12 @@ public record RowSecurity(Actor.Role role, List<Policy> policies) {
      * @param inputs every relation that the condition can read, the table among them
      */
     public record Policy(
-            String name, boolean permissive, String condition, Relation.Bound table, List<Relation.Bound> inputs) {}
+            String name,
+            boolean permissive,
+            String condition,
+            Relation.Bound table,
+            List<Relation.Bound> inputs,
+            List<SourceFunction.Ref> calls) {}
 
     public static PgException refusal(String table, String policy, String reason) {
         return new PgException(

@@ -61,6 +61,7 @@ final class SecuredCatalog implements Catalog, Execution {
                                                 new ResultColumn(column.getFirst(), SqlType.parse(column.get(1)), -1))
                                         .toList(),
                                 everything(),
+                                List.of(),
                                 view.get(1).equals("t"),
                                 view.get(2).equals("t"))));
     }
@@ -85,7 +86,8 @@ final class SecuredCatalog implements Catalog, Execution {
                         policy.get(1).equals("PERMISSIVE"),
                         policy.get(2),
                         bound(table.name()),
-                        everything()))
+                        everything(),
+                        List.of()))
                 .toList();
         return rows("""
                 SELECT 1 FROM pg_class, pg_roles r WHERE relname = '%s' AND rolname = '%s' AND relrowsecurity AND NOT rolbypassrls

@@ -15,6 +15,7 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -40,11 +41,16 @@ public final class Analysis {
             Plan.Select plan, List<ResultColumn> columns, List<SqlType> parameterTypes, List<Relation> guarded) {}
 
     private final Conventions conventions;
-    final Catalog catalog;
+
+    /** That of the part which is being analyzed. */
+    Catalog catalog;
+
     final ParameterTypes parameters;
     final Functions functions;
     final QueryAnalyzer queries = new QueryAnalyzer(this);
     final ViewAnalyzer views = new ViewAnalyzer(this);
+    final FunctionBodies bodies = new FunctionBodies(this);
+    final FunctionInliner inliner = new FunctionInliner(this);
     final Readers readers = new Readers();
     final PolicyAnalyzer policies = new PolicyAnalyzer(this);
     final ClosedColumns closed = new ClosedColumns();
@@ -62,7 +68,7 @@ public final class Analysis {
         this.parameters = new ParameterTypes(parameterOids);
         this.functions = new Functions(
                 conventions,
-                catalog,
+                () -> this.catalog,
                 parameters,
                 (sql, arguments) -> expressions(Scope.ofDefinition(arguments)).analyze(INLINED.get(sql)));
     }
@@ -104,6 +110,25 @@ public final class Analysis {
 
     ExpressionAnalyzer expressions(Scope scope) {
         return new ExpressionAnalyzer(this, scope);
+    }
+
+    <T> T under(Catalog inner, Supplier<T> part) {
+        Catalog outer = catalog;
+        catalog = inner;
+        try {
+            return part.get();
+        } finally {
+            catalog = outer;
+        }
+    }
+
+    /** A type as the statement's columns have it, if any does. */
+    SqlType known(SqlType type) {
+        return Stream.concat(columnTypes.stream(), typesInViews.stream())
+                .map(SqlType::scalar)
+                .filter(other -> type.is(Kind.ENUM) && other.identity().equals(type.identity()))
+                .findFirst()
+                .orElse(type);
     }
 
     /** Lets the query name the type of a column. Those that only a view reads are known only within views. */

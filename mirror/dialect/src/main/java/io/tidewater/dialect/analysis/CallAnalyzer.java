@@ -59,14 +59,24 @@ final class CallAnalyzer {
     }
 
     private Expr call(Node.Call call) {
+        Optional<SourceCall> own = SourceCall.of(expressions, call);
+        Optional<Invocation> invocation = own.flatMap(it -> it.invocation(expressions));
+        if (invocation.isPresent()) {
+            expressions.folder.noteInlined(call);
+            return expressions.analysis.inliner.value(expressions, invocation.get());
+        }
         String name = call.name();
         if (!Character.isLetter(name.charAt(0)) && !name.startsWith("_") && expressions.scope.arguments() == null) {
             throw PgException.unsupported("function " + name);
+        } else if (call.variadic()) {
+            throw PgException.unsupported("VARIADIC");
         }
-        List<Expr> arguments = new ArrayList<>(expressions.until(
-                name.equals("make_interval") ? intervalParts(call.arguments()) : call.arguments(),
-                value -> value != null && name.equals("coalesce"),
-                expressions::analyze));
+        List<Node> written = name.equals("make_interval") ? intervalParts(call.arguments()) : call.arguments();
+        List<Expr> arguments = new ArrayList<>(own.map(SourceCall::values)
+                .filter(_ -> written.equals(call.arguments())
+                        && written.stream().noneMatch(Node.NamedArgument.class::isInstance))
+                .orElseGet(() -> expressions.until(
+                        written, value -> value != null && name.equals("coalesce"), expressions::analyze)));
         if (name.equals("clock_timestamp")) {
             expressions.analysis.effects.noteClock();
         } else if (name.equals("coalesce") && expressions.scope.arguments() == null) {
@@ -226,10 +236,10 @@ final class CallAnalyzer {
                 && expressions.analysis.readers.caller() instanceof Actor.Role owner) {
             return Optional.of(new Expr.Constant(owner.name(), SqlType.of(Kind.NAME)));
         } else if (!overloads.isEmpty()
-                && expressions.analysis.views.isInside()
+                && (expressions.analysis.views.isInside() || expressions.analysis.bodies.isInside())
                 && !CatalogFunction.IDENTIFYING.contains(name)) {
             // It would tell of the mirror's session or catalog, where its author meant the source's.
-            throw PgException.unsupported("calling " + name + " in a view or a policy");
+            throw PgException.unsupported("calling " + name + " in a view, a function or a policy");
         }
         return overloads.stream()
                 .filter(function -> function.parameters().size() == arguments.size())

@@ -12,6 +12,7 @@ import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import java.util.List;
 import java.util.Map;
 
@@ -94,11 +95,26 @@ final class CastAnalyzer {
         return value;
     }
 
+    /** The value as a column with this {@code atttypmod} takes it, which cuts off nothing but spaces. */
+    Expr assigned(Expr value, int modifier) {
+        SqlType own = value.type();
+        DataType type = PgType.byOid(own.oid())
+                .filter(_ -> !own.is(Kind.ARRAY) && !own.is(Kind.INTERVAL))
+                .map(base -> new DataType(base, modifier))
+                .orElseThrow(() -> PgException.unsupported("assigning to " + SqlTypes.format(own.plain(), modifier)));
+        return modified(
+                own.kind().isString()
+                        ? Casts.explicit(
+                                functions, functions.call("#within_length", value, Expr.integer(type.length())), own)
+                        : value,
+                type);
+    }
+
     private Expr modified(Expr value, TypeName name) {
-        if (name.modifiers().isEmpty()) {
-            return value;
-        }
-        DataType type = name.resolve();
+        return name.modifiers().isEmpty() ? value : modified(value, name.resolve());
+    }
+
+    private Expr modified(Expr value, DataType type) {
         Kind kind = value.type().kind();
         return switch (kind) {
             case NUMERIC ->

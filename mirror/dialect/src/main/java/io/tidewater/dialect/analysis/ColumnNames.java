@@ -24,7 +24,7 @@ record ColumnNames(ExpressionAnalyzer expressions) {
             case Node.Name name -> Optional.of(name.parts().getLast());
             case Node.Star star -> Optional.of(star.qualifier().getLast());
             case Node.FieldOf field -> Optional.of(field.field());
-            case Node.Call call -> Optional.of(call.name());
+            case Node.Call call -> Optional.of(call.bareName());
             case Node.Cast cast -> firm(cast.value());
             case Node.Collate collate -> firm(collate.value());
             case Node.Subscript subscript -> firm(subscript.array());

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.function.Overload;
 import io.tidewater.dialect.plan.Core;
@@ -45,6 +46,7 @@ final class ConstantFolder {
     private final Scope scope;
     private final IdentityHashMap<Node, Expr> meanings = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Folding> found = new IdentityHashMap<>();
+    private final Set<Node> inlined = Sets.newIdentityHashSet();
     private final Map<Expr, Expr> constants = new HashMap<>();
 
     ConstantFolder(Analysis analysis, Scope scope) {
@@ -72,6 +74,11 @@ final class ConstantFolder {
         if (scope.arguments() == null) {
             meanings.put(node, meaning);
         }
+    }
+
+    /** Whether PostgreSQL inlines a call of one of the source's functions, and so folds within it, is not known. */
+    void noteInlined(Node.Call call) {
+        inlined.add(call);
     }
 
     /** Even one that a null has cancelled since. */
@@ -194,7 +201,9 @@ final class ConstantFolder {
     private Folding call(Node.Call call) {
         String name = call.name();
         List<Node> arguments = call.arguments();
-        if (!call.clauses().equals(Node.Clauses.NONE)
+        if (inlined.contains(call)) {
+            return arguments.isEmpty() ? Folding.UNKNOWN : opaque(arguments);
+        } else if (!call.clauses().equals(Node.Clauses.NONE)
                 || name.equals("grouping")
                 || FunctionTable.overloads(name).stream().anyMatch(each -> each.role() != Overload.Role.SCALAR)) {
             return Folding.NEVER;

@@ -126,10 +126,7 @@ final class ExpressionAnalyzer {
                     case Node.Text text -> new Expr.Constant(text.value(), SqlType.UNKNOWN);
                     case Node.Numeral numeral -> numeral(numeral.digits());
                     case Node.Truth truth -> new Expr.Constant(truth.value(), SqlType.BOOL);
-                    case Node.Parameter parameter ->
-                        scope.arguments() == null
-                                ? analysis.parameters.refer(functions, parameter.index())
-                                : scope.arguments().get(parameter.index());
+                    case Node.Parameter parameter -> parameter(parameter.index());
                     case Node.Name name -> {
                         Expr column = analysis.closed.checked(scope.column(name).value());
                         if (scope.arguments() == null) {
@@ -168,6 +165,15 @@ final class ExpressionAnalyzer {
                     case Node.Call call -> new CallAnalyzer(this).analyze(call);
                     case Node.NamedArgument _ -> throw PgException.unsupported("a named argument of this function");
                 });
+    }
+
+    private Expr parameter(int index) {
+        if (scope.given() != null) {
+            return scope.given().at(index);
+        }
+        return scope.arguments() == null
+                ? analysis.parameters.refer(functions, index)
+                : scope.arguments().get(index);
     }
 
     List<Expr> all(List<Node> nodes) {
@@ -340,7 +346,7 @@ final class ExpressionAnalyzer {
         return analysis.policies.unwrapped(Expr.Subquery.of(Expr.Subquery.Form.SCALAR, rows.project(rows.values())));
     }
 
-    private Expr arrayOf(Rows rows) {
+    Expr arrayOf(Rows rows) {
         Input input = rows.asInput(functions);
         Expr element = input.names().columns().getFirst().value();
         Expr elements = functions

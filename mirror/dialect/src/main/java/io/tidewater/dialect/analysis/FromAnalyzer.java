@@ -116,6 +116,7 @@ final class FromAnalyzer {
                 .orElseThrow(
                         () -> new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + fullName + "\" does not exist")
                                 .at(source.offset()));
+        analysis.bodies.checkRead(relation);
         analysis.views.noteRead(relation);
         Set<String> closed = analysis.catalog.closedColumns(relation, analysis.readers.reader());
         List<Expr> key = new ArrayList<>();
@@ -201,8 +202,15 @@ final class FromAnalyzer {
             return records(call, alias, scope);
         }
         ExpressionAnalyzer expressions = analysis.expressions(scope);
+        Optional<Invocation> own = source.call() instanceof Node.Call call
+                ? SourceCall.of(expressions, call).flatMap(it -> it.invocation(expressions))
+                : Optional.empty();
         String function = new ColumnNames(expressions).of(source.call());
         String name = source.alias() == null ? function : source.alias().name();
+        if (own.isPresent()) {
+            Input rows = analysis.inliner.rows(expressions, own.get(), name, source.ordinality());
+            return ofFunction(rows, name, source, !own.get().returnsRows() && !source.ordinality());
+        }
         List<NamedValue> columns = new ArrayList<>();
         if (source.call() instanceof Node.Call call
                 && function.equals("unnest")
@@ -231,12 +239,17 @@ final class FromAnalyzer {
         if (source.ordinality()) {
             columns.add(new NamedValue("ordinality", Rows.ordinality(functions, columns)));
         }
-        Input rows = aliased(
+        return ofFunction(
                 scalar
                         ? single(columns.getFirst())
                         : Rows.of(Plan.Values.ONE_ROW, List.of(), columns).asInput(functions),
                 name,
-                source.alias());
+                source,
+                scalar);
+    }
+
+    private static Input ofFunction(Input result, String name, Source.Function source, boolean scalar) {
+        Input rows = aliased(result, name, source.alias());
         return rows.under(FromNamespace.of(new FromNamespace.Table(
                 "",
                 name,

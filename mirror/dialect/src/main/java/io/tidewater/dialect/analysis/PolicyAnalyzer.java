@@ -109,7 +109,7 @@ final class PolicyAnalyzer {
 
     private Expr condition(Relation.Table table, RowSecurity.Policy policy, List<NamedValue> columns) {
         try {
-            return analysis.views.bound(policy.condition(), policy.inputs(), () -> {
+            return analysis.views.bound(policy.condition(), policy.inputs(), policy.calls(), () -> {
                 Node node = Parser.vettedExpression(policy.condition());
                 ExpressionAnalyzer expressions = analysis.expressions(Scope.TOP.inner(FromNamespace.of(
                         policy.table().then().name(), analysis.views.columnsThen(policy.table(), columns))));

@@ -42,7 +42,7 @@ final class QueryAnalyzer {
         Scope scope = define(query, outer, with);
         var select = new SelectAnalyzer(analysis, query, scope);
         Rows rows = switch (query.body()) {
-            case Query.Select body -> select.analyze(body);
+            case Query.Select body -> select.analyze(analysis.inliner.withSetInFrom(body, scope));
             case Query.Values values -> select.arrange(values(values, scope));
             case Query.Combination combination -> select.arrange(combine(combination, scope));
             case Query.Nested nested ->

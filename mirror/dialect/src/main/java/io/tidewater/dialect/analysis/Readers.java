@@ -5,10 +5,13 @@ import java.util.function.Supplier;
 
 /** Whose privileges and policies hold for the part of a statement that is being analyzed. */
 final class Readers {
-    /** @param call counts the bodies of functions around the part, each of which PostgreSQL plans by itself */
-    private record State(Actor caller, Actor reader, boolean needsGrants, int call) {}
+    /**
+     * @param callerNeedsGrants what {@code needsGrants} is wherever the caller is the reader
+     * @param call counts the bodies of functions around the part, each of which PostgreSQL plans by itself
+     */
+    private record State(Actor caller, Actor reader, boolean needsGrants, boolean callerNeedsGrants, int call) {}
 
-    private State now = new State(Actor.SESSION, Actor.SESSION, true, 0);
+    private State now = new State(Actor.SESSION, Actor.SESSION, true, true, 0);
 
     /** Who {@code current_user} is. */
     Actor caller() {
@@ -30,23 +33,23 @@ final class Readers {
     }
 
     /** For the body of a {@code SECURITY DEFINER} function. */
-    <T> T as(Actor owner, Supplier<T> body) {
-        return in(new State(owner, owner, owner.equals(Actor.SESSION), now.call + 1), body);
+    <T> T as(Actor owner, boolean needsGrants, Supplier<T> body) {
+        return in(new State(owner, owner, needsGrants, needsGrants, now.call + 1), body);
     }
 
     /** For the body of any other function. It reads as its caller, even if a view or a policy calls it. */
     <T> T asCaller(Supplier<T> body) {
-        return as(now.caller, body);
+        return as(now.caller, now.callerNeedsGrants, body);
     }
 
     /** For a view with {@code security_invoker}, even within a view without. */
     <T> T readingAsCaller(Supplier<T> query) {
-        return in(new State(now.caller, now.caller, now.caller.equals(Actor.SESSION), now.call), query);
+        return in(new State(now.caller, now.caller, now.callerNeedsGrants, now.callerNeedsGrants, now.call), query);
     }
 
     /** For any other view, and for a policy. */
     <T> T readingAs(Actor reader, Supplier<T> query) {
-        return in(new State(now.caller, reader, false, now.call), query);
+        return in(new State(now.caller, reader, false, now.callerNeedsGrants, now.call), query);
     }
 
     private <T> T in(State inner, Supplier<T> part) {

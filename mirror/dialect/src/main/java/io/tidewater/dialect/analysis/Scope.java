@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param order the order in which the rows of the FROM clause come, if it gives them one
  * @param lifted the aggregates of this SELECT that its subqueries call, by the slots that stand for them there; null in a
  *     place that allows none
+ * @param given inside the body of one of the source's functions, its arguments; otherwise null
  */
 record Scope(
         @Nullable Scope parent,
@@ -35,21 +36,33 @@ record Scope(
         Map<String, Node.Window> windows,
         List<SortKey> order,
         @Nullable List<Expr> arguments,
-        @Nullable Map<Slot, Expr> lifted) {
-    static final Scope TOP = new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), null, null);
+        @Nullable Map<Slot, Expr> lifted,
+        @Nullable FunctionArguments given) {
+    static final Scope TOP = new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), null, null, null);
 
     static Scope ofDefinition(List<Expr> arguments) {
-        return new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), arguments, null);
+        return new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), arguments, null, null);
+    }
+
+    static Scope ofBody(FunctionArguments given) {
+        return new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), null, null, given);
     }
 
     Scope inner(FromNamespace innerNames) {
-        return new Scope(this, innerNames, commonTables, Map.of(), List.of(), arguments, null);
+        return new Scope(this, innerNames, commonTables, Map.of(), List.of(), arguments, null, given);
     }
 
     /** Of the clauses of a SELECT that may hold aggregates. */
     Scope ofSelect(Input from, Map<String, Node.Window> innerWindows, Map<Slot, Expr> innerLifted) {
         return new Scope(
-                this, from.names(), commonTables, innerWindows, from.orderOfAggregates(), arguments, innerLifted);
+                this,
+                from.names(),
+                commonTables,
+                innerWindows,
+                from.orderOfAggregates(),
+                arguments,
+                innerLifted,
+                given);
     }
 
     /** An aggregate belongs to the innermost query whose columns it reads, and to its own if it reads none. */
@@ -73,19 +86,23 @@ record Scope(
 
     /** What stands for one of this query's aggregates in a subquery. */
     Expr lift(Expr aggregate) {
+        var slot = new Slot(aggregate.type(), Derivation.of(aggregate));
+        lift(slot, aggregate);
+        return slot;
+    }
+
+    void lift(Slot slot, Expr aggregate) {
         if (lifted == null) {
             throw new PgException(
                     SqlState.GROUPING_ERROR, "aggregate functions are not allowed in this clause of the outer query");
         }
-        var slot = new Slot(aggregate.type(), Derivation.of(aggregate));
         lifted.put(slot, aggregate);
-        return slot;
     }
 
     Scope with(String name, Supplier<Input> table) {
         Map<String, Supplier<Input>> tables = new HashMap<>(commonTables);
         tables.put(name, table);
-        return new Scope(parent, names, tables, windows, order, arguments, lifted);
+        return new Scope(parent, names, tables, windows, order, arguments, lifted, given);
     }
 
     NamedValue column(Node.Name name) {
@@ -96,7 +113,13 @@ record Scope(
                     ? nearest(level -> FromNamespace.find(level.columns(), last))
                             .or(() ->
                                     nearest(level -> level.table(last)).map(table -> new NamedValue(last, table.row())))
-                    : FromNamespace.find(table(qualifier).columns(), last);
+                    : findTable(qualifier).flatMap(table -> FromNamespace.find(table.columns(), last));
+            if (found.isEmpty() && given != null) {
+                found = given.find(name.parts());
+            }
+            if (found.isEmpty() && !qualifier.isEmpty()) {
+                var _ = table(qualifier);
+            }
             if (found.isEmpty() && Quoting.isSystemColumn(last)) {
                 throw PgException.unsupported("the system column " + last);
             }
@@ -112,6 +135,7 @@ record Scope(
     /** Whether a name that has a meaning stands for a whole row. */
     boolean isTable(Node.Name name) {
         return name.parts().size() == 1
+                && findTable(name.parts()).isPresent()
                 && nearest(level ->
                                 FromNamespace.find(level.columns(), name.parts().getFirst()))
                         .isEmpty();
@@ -119,12 +143,15 @@ record Scope(
 
     /** The table with a name, which a schema may precede. */
     FromNamespace.Table table(List<String> qualifier) {
-        return nearest(level -> level.table(qualifier.getLast())
-                        .filter(table ->
-                                qualifier.size() == 1 || table.schema().equals(qualifier.get(qualifier.size() - 2))))
+        return findTable(qualifier)
                 .orElseThrow(() -> new PgException(
                         SqlState.UNDEFINED_TABLE,
                         "missing FROM-clause entry for table \"" + qualifier.getLast() + "\""));
+    }
+
+    private Optional<FromNamespace.Table> findTable(List<String> qualifier) {
+        return nearest(level -> level.table(qualifier.getLast())
+                .filter(table -> qualifier.size() == 1 || table.schema().equals(qualifier.get(qualifier.size() - 2))));
     }
 
     private <T> Optional<T> nearest(Function<FromNamespace, Optional<T>> find) {

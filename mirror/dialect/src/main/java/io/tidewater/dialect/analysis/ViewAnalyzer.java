@@ -11,6 +11,7 @@ import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.SourceFunction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,8 +38,11 @@ final class ViewAnalyzer {
     /** The views whose queries are being analyzed. */
     private final Deque<Open> open = new ArrayDeque<>();
 
-    /** What each of the source's texts that are being analyzed may read, innermost first. */
-    private final Deque<List<Relation.Bound>> inputs = new ArrayDeque<>();
+    /** What the names in a text that the source has printed mean. */
+    private record Bindings(List<Relation.Bound> inputs, List<SourceFunction.Ref> calls) {}
+
+    /** Those of the innermost text that is being analyzed. Empty if it follows the search path. */
+    private Optional<Bindings> bindings = Optional.empty();
 
     private final Set<Relation> guarded = new LinkedHashSet<>();
 
@@ -54,23 +58,38 @@ final class ViewAnalyzer {
 
     /** Whether a text that the source has printed is being analyzed. */
     boolean isInside() {
-        return !inputs.isEmpty();
+        return bindings.isPresent();
     }
 
     /** Analyzes such a text. */
-    <T> T bound(String sql, List<Relation.Bound> readable, Supplier<T> part) {
+    <T> T bound(String sql, List<Relation.Bound> readable, List<SourceFunction.Ref> calls, Supplier<T> part) {
+        return text(sql, Optional.of(new Bindings(readable, calls)), part);
+    }
+
+    /** Analyzes a function's quoted body. */
+    <T> T unbound(String sql, Supplier<T> part) {
+        return text(sql, Optional.empty(), part);
+    }
+
+    private <T> T text(String sql, Optional<Bindings> own, Supplier<T> part) {
         Work.charge(BYTES_PER_CHARACTER * sql.length());
-        inputs.push(readable);
+        Optional<Bindings> outer = bindings;
+        bindings = own;
         try {
             return part.get();
         } finally {
-            inputs.pop();
+            bindings = outer;
         }
+    }
+
+    /** The source's own functions that a view's query calls. Empty outside views. */
+    Optional<List<SourceFunction.Ref>> boundCalls() {
+        return bindings.map(Bindings::calls);
     }
 
     /** What a name in a view's query stands for. Empty outside views. */
     Optional<Relation.Bound> binding(Source.Table source) {
-        return Optional.ofNullable(inputs.peek())
+        return bindings.map(Bindings::inputs)
                 .map(readable -> readable.stream()
                         .filter(input ->
                                 input.then().equals(new Relation.Name(String.valueOf(source.schema()), source.name())))
@@ -98,6 +117,7 @@ final class ViewAnalyzer {
         Supplier<Input> query = () -> bound(
                 view.sql(),
                 view.inputs(),
+                view.calls(),
                 () -> analysis.queries
                         .analyze(Parser.vettedQuery(view.sql()), Scope.TOP)
                         .asInput(analysis.functions));
@@ -164,7 +184,7 @@ final class ViewAnalyzer {
         return rows.under(FromNamespace.of("", columns));
     }
 
-    private Input fenced(Input rows) {
+    Input fenced(Input rows) {
         return new Rows(
                         Plan.Select.of(rows.plan(), List.of(), List.of()).arranged(Barrier.inOrder(rows.order())),
                         rows.names().columns(),

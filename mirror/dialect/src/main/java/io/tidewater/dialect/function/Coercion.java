@@ -15,6 +15,7 @@ public final class Coercion {
     private static final List<Kind> NUMBERS =
             List.of(Kind.INT2, Kind.INT4, Kind.INT8, Kind.NUMERIC, Kind.FLOAT4, Kind.FLOAT8);
     private static final List<Kind> MOMENTS = List.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
+    private static final List<Kind> JSON = List.of(Kind.JSON, Kind.JSONB);
 
     private Coercion() {}
 
@@ -33,6 +34,23 @@ public final class Coercion {
                 || (from.identity() == PrintedType.CIDR && to.identity() == PrintedType.INET)
                 || (source == Kind.TIME && target == Kind.INTERVAL)
                 || (target.isObjectId() && (source.isInteger() || source.isObjectId()));
+    }
+
+    /** Whether PostgreSQL converts it in an assignment, as it does a function's result. */
+    public static boolean isAssignable(SqlType from, SqlType to) {
+        Kind source = from.kind();
+        Kind target = to.kind();
+        if (source == Kind.ARRAY && target == Kind.ARRAY) {
+            return isAssignable(from.element(), to.element());
+        }
+        return isImplicit(from, to)
+                || target.isString()
+                || (source.isString() && (target == Kind.CHAR || to.isCitext()))
+                || (source.isNumber() && target.isNumber())
+                || (source.isObjectId() && target.isInteger())
+                || (source.isDateTime() && target.isDateTime())
+                || (target == Kind.TIME && (source.isDateTime() || source == Kind.INTERVAL))
+                || (JSON.contains(source) && JSON.contains(target));
     }
 
     /** The kind that PostgreSQL prefers in this kind's category, which also names the category. */

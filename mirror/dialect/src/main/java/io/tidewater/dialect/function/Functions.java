@@ -11,6 +11,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.codec.Interval;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Builds calls for one statement, in its session's time zone. */
 public final class Functions {
@@ -28,11 +29,12 @@ public final class Functions {
 
     private final Conventions conventions;
 
-    private final Catalog catalog;
+    private final Supplier<Catalog> catalog;
     private final ParameterTypes parameters;
     private final Inliner inliner;
 
-    public Functions(Conventions conventions, Catalog catalog, ParameterTypes parameters, Inliner inliner) {
+    /** @param catalog gives that of the part which is being analyzed */
+    public Functions(Conventions conventions, Supplier<Catalog> catalog, ParameterTypes parameters, Inliner inliner) {
         this.conventions = conventions;
         this.catalog = catalog;
         this.parameters = parameters;
@@ -65,7 +67,7 @@ public final class Functions {
         }
         return new Resolved(
                 this,
-                EncodingRules.fit(catalog.sourceEncoding(), name, overload),
+                EncodingRules.fit(catalog().sourceEncoding(), name, overload),
                 CollatedFunctions.arguments(this, name, cast));
     }
 
@@ -85,11 +87,11 @@ public final class Functions {
     }
 
     Collations collations() {
-        return catalog.collations();
+        return catalog().collations();
     }
 
     Catalog catalog() {
-        return catalog;
+        return catalog.get();
     }
 
     ParameterTypes parameters() {

@@ -50,11 +50,21 @@ final class Resolution {
         if (operator && !name.equals("||")) {
             requireLikeArrays(name, types);
         }
-        List<SqlType> assumed = assumeAlike(types);
         if (operator) {
+            List<SqlType> assumed = assumeAlike(types);
             candidates = narrow(candidates, each -> count(each, assumed, Resolution::isExact) == types.size());
         }
-        candidates = best(candidates, types, Resolution::isExact);
+        candidates = narrow(
+                best(candidates, types), each -> operator || !each.parameters().contains(Formal.Wildcard.ARRAY));
+        if (candidates.size() > 1) {
+            throw new PgException(SqlState.AMBIGUOUS_FUNCTION, describe(name, operator, types) + " is not unique");
+        }
+        return candidates.getFirst();
+    }
+
+    /** Of overloads that all fit. Several are left if the call is ambiguous. */
+    static List<Overload> best(List<Overload> fitting, List<SqlType> types) {
+        List<Overload> candidates = best(fitting, types, Resolution::isExact);
         candidates = best(
                 candidates,
                 types,
@@ -62,12 +72,8 @@ final class Resolution {
         for (int i = 0; i < types.size(); i++) {
             candidates = types.get(i).is(Kind.UNKNOWN) ? forUnknown(candidates, i) : candidates;
         }
-        candidates = narrow(candidates, each -> fits(each, assumed));
-        candidates = narrow(candidates, each -> operator || !each.parameters().contains(Formal.Wildcard.ARRAY));
-        if (candidates.size() > 1) {
-            throw new PgException(SqlState.AMBIGUOUS_FUNCTION, describe(name, operator, types) + " is not unique");
-        }
-        return candidates.getFirst();
+        List<SqlType> assumed = assumeAlike(types);
+        return narrow(candidates, each -> fits(each, assumed));
     }
 
     /** Whether one of the rivals fits the call, and none of the others is clearly better. */

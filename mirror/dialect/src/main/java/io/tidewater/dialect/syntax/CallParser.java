@@ -75,7 +75,8 @@ final class CallParser {
             arguments.add(length != null ? length : parser.expression());
         }
         // With a keyword it is syntax, which always means the function of pg_catalog.
-        return new Node.Call("substring", arguments, Node.Clauses.NONE, offset, arguments.size() > listed);
+        var call = new Node.Call("substring", arguments, Node.Clauses.NONE, offset);
+        return arguments.size() > listed ? call.asBuiltIn() : call;
     }
 
     private Node overlay(int offset) {
@@ -102,11 +103,22 @@ final class CallParser {
         in().expectSymbol("(");
         boolean star = in().acceptSymbol("*");
         boolean distinct = !star && !in().acceptKeyword("all") && in().acceptKeyword("distinct");
-        List<Node> arguments = star || in().peekSymbol(")")
-                ? List.of()
-                : in().commaSeparated(() -> argument(name)).stream()
-                        .flatMap(List::stream)
-                        .toList();
+        List<Node> arguments = new ArrayList<>();
+        boolean variadic = false;
+        if (!star && !in().peekSymbol(")")) {
+            do {
+                variadic = in().acceptKeyword("variadic");
+                arguments.add(argument());
+            } while (!variadic && in().acceptSymbol(","));
+        }
+        if (variadic
+                && name.matches("jsonb?_extract_path(_text)?")
+                && arguments.getLast() instanceof Node.ArrayOf path) {
+            // That is how PostgreSQL prints a JSON path in a view.
+            arguments.removeLast();
+            arguments.addAll(path.elements());
+            variadic = false;
+        }
         List<Query.SortItem> order = parser.queries.orderBy();
         in().expectSymbol(")");
         boolean withinGroup = order.isEmpty() && in().acceptKeywords("within", "group");
@@ -117,23 +129,21 @@ final class CallParser {
                 in().peek(1).isSymbol("(") && in().acceptKeyword("filter") ? parser.inParentheses(this::filter) : null;
         Node.Window over = in().acceptKeyword("over") ? over() : null;
         return new Node.Call(
-                name, arguments, new Node.Clauses(star, distinct, order, withinGroup, filter, over), offset);
+                name,
+                List.copyOf(arguments),
+                new Node.Clauses(star, distinct, order, withinGroup, filter, over),
+                offset,
+                null,
+                variadic);
     }
 
-    /** Several for a VARIADIC array, which is how PostgreSQL prints a JSON path in a view. */
-    private List<Node> argument(String function) {
-        if (in().acceptKeyword("variadic")) {
-            if (function.matches("jsonb?_extract_path(_text)?") && parser.expression() instanceof Node.ArrayOf path) {
-                return path.elements();
-            }
-            throw in().unsupported("VARIADIC");
-        }
+    private Node argument() {
         if (in().peek(1).isSymbol("=>") || in().peek(1).isSymbol(":=")) {
             String name = in().expectIdentifier();
             in().next();
-            return List.of(new Node.NamedArgument(name, parser.expression()));
+            return new Node.NamedArgument(name, parser.expression());
         }
-        return List.of(parser.expression());
+        return parser.expression();
     }
 
     private Node filter() {

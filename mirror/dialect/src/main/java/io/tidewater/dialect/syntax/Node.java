@@ -72,18 +72,44 @@ public sealed interface Node {
 
     record Collate(Node value, @Nullable String schema, String collation) implements Node {}
 
-    /** A call of a function, aggregate or window function. It is {@code builtIn} if the query names it as one of {@code pg_catalog}. */
-    record Call(String name, List<Node> arguments, Clauses clauses, int offset, boolean builtIn) implements Node {
+    /**
+     * A call of a function, aggregate or window function.
+     *
+     * @param name with its schema, unless that is one of PostgreSQL's
+     * @param schema as it was written. SQL's own syntax means {@code pg_catalog}.
+     * @param variadic whether its last argument is marked {@code VARIADIC}
+     */
+    record Call(
+            String name,
+            List<Node> arguments,
+            Clauses clauses,
+            int offset,
+            @Nullable String schema,
+            boolean variadic) implements Node {
+        private static final String PG_CATALOG = "pg_catalog";
+
         Call(String name, List<Node> arguments, Clauses clauses, int offset) {
-            this(name, arguments, clauses, offset, false);
+            this(name, arguments, clauses, offset, null, false);
+        }
+
+        Call in(String other) {
+            return new Call(name, arguments, clauses, offset, other, variadic);
         }
 
         Call asBuiltIn() {
-            return new Call(name, arguments, clauses, offset, true);
+            return in(PG_CATALOG);
+        }
+
+        public boolean builtIn() {
+            return PG_CATALOG.equals(schema);
+        }
+
+        public String bareName() {
+            return schema != null && name.startsWith(schema + ".") ? name.substring(schema.length() + 1) : name;
         }
 
         public static Call of(String name, int offset, Node... arguments) {
-            return new Call(name, List.of(arguments), Clauses.NONE, offset);
+            return new Call(name, List.of(arguments), Clauses.NONE, offset).asBuiltIn();
         }
     }
 

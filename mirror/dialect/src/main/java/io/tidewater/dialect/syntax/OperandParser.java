@@ -204,7 +204,7 @@ final class OperandParser {
             return new Node.Name(parts, offset);
         }
         boolean isExtreme = parts.size() == 2 && Set.of("min", "max").contains(parts.getLast());
-        boolean builtIn = parts.size() == 2 && parts.getFirst().equals("pg_catalog");
+        String schema = parts.size() == 2 ? parts.getFirst() : null;
         if (parts.size() == 2
                 && parts.getFirst().equals(parts.getLast().startsWith("_pg_") ? "information_schema" : "pg_catalog")
                 && !Set.of("coalesce", "nullif", "greatest", "least").contains(parts.getLast())) {
@@ -213,6 +213,6 @@ final class OperandParser {
             parts.removeFirst();
         }
         Node node = parser.calls.call(String.join(".", parts), keyword, offset);
-        return builtIn && node instanceof Node.Call call ? call.asBuiltIn() : node;
+        return schema != null && node instanceof Node.Call call ? call.in(schema) : node;
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.dialect.syntax;
 import com.google.common.base.Ascii;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The state that the parts of the grammar share while they parse one statement. */
@@ -42,6 +44,13 @@ public final class Parser {
     /** For a view whose operators, {@code min} and {@code max} are all known to be PostgreSQL's or citext's, whichever schema has them. */
     public static Query vettedQuery(String sql) {
         return query(new Parser(sql, true));
+    }
+
+    /** The query of a function in the language SQL. It is {@code vetted} as for {@link #vettedQuery}. */
+    public static Query body(String sql, boolean vetted) {
+        // Splitting cuts long names, as it has in a client's statement.
+        String statements = Lexer.split(sql).stream().map(Lexer.Span::sql).collect(Collectors.joining(";"));
+        return new BodyParser(new Parser(statements, vetted)).body();
     }
 
     private static Query query(Parser parser) {

@@ -42,7 +42,12 @@ public record Query(
             List<List<Node>> groupingSets,
             @Nullable Node having,
             Map<String, Node.Window> windows)
-            implements Body {}
+            implements Body {
+        /** One without further clauses. */
+        public static Select of(List<Target> targets, List<Source> from) {
+            return new Select(false, List.of(), targets, from, null, List.of(), null, Map.of());
+        }
+    }
 
     public record Target(Node value, @Nullable String alias) {}
 

@@ -11,6 +11,7 @@ import io.tidewater.postgres.rows.PartialUpdate;
 import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.RowLimit;
 import io.tidewater.postgres.rows.UnfitValueException;
+import io.tidewater.postgres.schema.FunctionChange;
 import io.tidewater.postgres.schema.InPlaceDdl;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
@@ -222,6 +223,8 @@ public final class ChangeDecoder {
                     facts.doubtView(view.oid());
                 }
             }
+            case Notice.Functions functions ->
+                FunctionChange.apply(functions.changes(), catalog).forEach(facts::doubtFunction);
             case Notice.Hiding hiding -> doubtful.hide(hiding);
             case Notice.Routines routines -> doubtful.add(routines);
             case Notice.Listed _ -> {

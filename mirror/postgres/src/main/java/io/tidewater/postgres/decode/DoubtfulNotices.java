@@ -2,6 +2,7 @@ package io.tidewater.postgres.decode;
 
 import com.google.common.primitives.UnsignedInteger;
 import io.tidewater.postgres.facts.FactWriter;
+import io.tidewater.postgres.schema.FunctionChange;
 import io.tidewater.postgres.schema.InPlaceDdl;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
@@ -51,6 +52,7 @@ final class DoubtfulNotices {
                         .forEach(table -> copyAgain(table.oid()));
             }
             case Notice.View view -> doubtView(view);
+            case Notice.Functions functions -> doubtFunctions(functions);
             // It only makes a name fail, until the names are read again.
             case Notice.Hiding hiding -> hide(hiding);
             // And this only a call.
@@ -113,10 +115,24 @@ final class DoubtfulNotices {
         ask(notice.oid(), facts::doubtView);
     }
 
+    private void doubtFunctions(Notice.Functions notice) {
+        var _ = FunctionChange.apply(
+                notice.changes().stream()
+                        .filter(change -> isOid(change.oid()))
+                        .map(change -> change.unproven(catalog.database()))
+                        .toList(),
+                catalog);
+        notice.changes().forEach(change -> ask(change.oid(), facts::doubtFunction));
+    }
+
     /** PostgreSQL would refuse a number that is no oid. */
     private static void ask(long oid, LongConsumer request) {
-        if (oid > 0 && oid <= UnsignedInteger.MAX_VALUE.longValue()) {
+        if (isOid(oid)) {
             request.accept(oid);
         }
+    }
+
+    private static boolean isOid(long number) {
+        return number > 0 && number <= UnsignedInteger.MAX_VALUE.longValue();
     }
 }

@@ -160,6 +160,7 @@ final class ExpectedTables {
                     Notice.Access _,
                     Notice.Learned _,
                     Notice.View _,
+                    Notice.Functions _,
                     Notice.Hiding _,
                     Notice.Routines _,
                     Notice.Listed _,

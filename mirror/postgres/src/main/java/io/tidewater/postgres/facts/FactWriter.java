@@ -19,6 +19,7 @@ public final class FactWriter {
     private final List<Fact> facts;
     private final ViewWatch views;
     private final AccessWatch access;
+    private final FunctionWatch functions;
     private final WriterLists names;
     private final WriterLists routines;
     private final Map<String, Attributes> announced = new HashMap<>();
@@ -27,6 +28,7 @@ public final class FactWriter {
     public FactWriter(SourceUrl url, SourceConnections links, Attributes published) {
         access = new AccessWatch(published, links.database().environment());
         views = new ViewWatch(links.database().environment(), published);
+        functions = new FunctionWatch(published);
         names = new WriterLists(PolledFact.names(), SourceNames.NEW, published);
         routines = new WriterLists(PolledFact.routines(), SourceRoutine.NEW, published);
         facts = List.of(
@@ -52,6 +54,11 @@ public final class FactWriter {
         views.doubt(oid);
     }
 
+    /** The same for a function. */
+    public void doubtFunction(long oid) {
+        functions.doubt(oid);
+    }
+
     /** Has the routines that a transaction listed taken back, after a look that sees its work. Any thread may call it. */
     public void supersedeRoutinesOf(long writer) {
         routines.add(writer);
@@ -73,6 +80,7 @@ public final class FactWriter {
 
     public void announceChanges(SourceConnection link) {
         access.poll(link);
+        functions.announceChanges(link);
         views.begin(link); // A view that joins the mirror is about to leave the list of what hides its namesakes.
         names.beforeLook(link);
         routines.beforeLook(link);

@@ -57,6 +57,7 @@ public final class Installation {
             "outline",
             "views",
             "access",
+            "functions",
             "before-ddl",
             "privileges",
             "ddl");

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Notice.Access.class, name = "access"),
     @JsonSubTypes.Type(value = Notice.Learned.class, name = "learned"),
     @JsonSubTypes.Type(value = Notice.View.class, name = "view"),
+    @JsonSubTypes.Type(value = Notice.Functions.class, name = "functions"),
     @JsonSubTypes.Type(value = Notice.Hiding.class, name = "hiding"),
     @JsonSubTypes.Type(value = Notice.Routines.class, name = "routines"),
     @JsonSubTypes.Type(value = Notice.Listed.class, name = "listed"),
@@ -163,6 +164,12 @@ public sealed interface Notice {
 
     /** The routines that a transaction sees after DDL on one. It cannot see those of others that overlap with it. */
     record Routines(long writer, Map<String, List<SourceRoutine>> byName) implements Notice {}
+
+    record Functions(List<FunctionChange> changes) implements Notice {
+        public Functions {
+            changes = List.copyOf(changes);
+        }
+    }
 
     /** Every table has been described. */
     record Listed() implements Notice {}

@@ -28,24 +28,6 @@ CREATE OR REPLACE FUNCTION @mirror@.read_policies () RETURNS TABLE (id oid, rela
   WHERE relrowsecurity AND relpersistence <> 't' AND NOT relispartition AND polcmd IN ('r', '*') AND polqual IS NOT NULL
 $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.policy_uses_whole_row (p pg_policy, relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM pg_class WHERE oid = relation AND strpos(p.polqual::text, format(':varattno 0 :vartype %s ', reltype)) > 0)
-$$;
-
-CREATE OR REPLACE FUNCTION @mirror@.bound_policy (p pg_policy, printed text, omission text) RETURNS json LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN (
-  WITH uses(catalog, object, part) AS MATERIALIZED (SELECT refclassid, refobjid, refobjsubid FROM pg_depend WHERE (classid, objid) = ('pg_policy'::regclass, p.oid))
-  SELECT json_build_object('query', CASE WHEN omission IS NULL THEN printed END, 'omission', omission,
-    'own_routine', (SELECT min(pg_describe_object(catalog, object, 0)) FROM uses WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass)),
-    'inputs', ARRAY(
-      SELECT json_build_object('oid', c.oid::bigint, 'namespace', nspname, 'name', relname, 'whole', whole, 'columns', ARRAY(
-        SELECT json_build_object('number', attnum, 'name', attname,
-          'used', whole OR EXISTS (SELECT FROM uses WHERE (catalog, object, part) = ('pg_class'::regclass, c.oid, attnum)))
-        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, @mirror@.policy_uses_whole_row(p, c.oid) whole
-      WHERE c.oid = ANY (ARRAY(SELECT object FROM uses WHERE catalog = 'pg_class'::regclass)) ORDER BY c.oid)));
-END $$;
-
 -- Why a policy's text must stay here: its literals may be values of what is excluded.
 CREATE OR REPLACE FUNCTION @mirror@.policy_exposure (p pg_policy) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
@@ -57,7 +39,9 @@ BEGIN RETURN (
     WHERE CASE WHEN relkind IN ('r', 'p') THEN @mirror@.obstacle(coalesce(pg_partition_root(relation), relation)) ~ '^(excluded|withheld)' END
     UNION ALL SELECT format('it reads the column %s.%s, which is not mirrored', @mirror@.qualified_name(relation), (hidden).name)
     FROM uses, @mirror@.hidden_columns(relation)
-    WHERE NOT allowed AND ((hidden).number = part OR @mirror@.policy_uses_whole_row(p, relation))
+    WHERE NOT allowed AND ((hidden).number = part OR @mirror@.has_whole_row(p.polqual::text, relation))
+    UNION ALL SELECT format('it uses %s, which may show what is excluded', name) FROM @mirror@.calls_of('pg_policy', p.oid) calls
+    WHERE @mirror@.function_exposure(calls.oid::oid) IS NOT NULL
     UNION ALL SELECT excluded FROM @mirror@.excluded_inputs(ARRAY(SELECT relation FROM uses WHERE relkind = 'v'))) reasons(reason));
 END $$;
 
@@ -76,7 +60,7 @@ BEGIN
   SELECT pg_get_expr(polqual, polrelid) INTO printed FROM pg_policy WHERE oid = target AND md5(polqual::text) = condition;
   RETURN (
     SELECT CASE WHEN @mirror@.is_convertible(whole::text) THEN whole ELSE '{"omission": "it has text without a form in UTF-8", "inputs": []}' END
-    FROM pg_policy p, @mirror@.bound_policy(p, printed, coalesce(@mirror@.policy_exposure(p),
+    FROM pg_policy p, @mirror@.definition('pg_policy', p.oid, polqual::text, printed, coalesce(@mirror@.policy_exposure(p),
       CASE WHEN octet_length(printed) >= 1000000 THEN 'its definition has 1 MB or more' END)) whole
     WHERE p.oid = target AND md5(polqual::text) = condition AND printed IS NOT NULL);
 -- An object that is dropped while the policy is printed fails a cache lookup.

@@ -226,24 +226,21 @@ EXCEPTION WHEN lock_not_available THEN
   PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint));
 END $$;
 
--- The database's own functions, operators and casts that may take over from built-in ones.
+-- The database's own operators and casts that may take over from built-in ones.
 -- Those of citext are known to the mirror, those of intarray answer as the built-in ones do,
 -- and an extension's cast to text gives what the type prints.
 CREATE OR REPLACE FUNCTION @mirror@.routines () RETURNS TABLE (routine name, overloads text) LANGUAGE sql STABLE AS $$
-  WITH own(catalog, id, name, schema, types, required, variadic_type, repeats) AS MATERIALIZED (
-    SELECT tableoid, oid, proname, pronamespace, proargtypes::oid[], pronargs - pronargdefaults, provariadic,
-      EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND proargtypes = p.proargtypes AND oid < 16384)
-    FROM pg_proc p WHERE oid >= 16384 AND prokind <> 'p' AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND oid < 16384)
-    UNION ALL SELECT tableoid, oid, oprname, oprnamespace, array_remove(ARRAY[oprleft, oprright], 0::oid), 1 + (oprleft <> 0)::int, 0::oid,
+  WITH own(catalog, id, name, schema, types, required, repeats) AS MATERIALIZED (
+    SELECT tableoid, oid, oprname, oprnamespace, array_remove(ARRAY[oprleft, oprright], 0::oid), 1 + (oprleft <> 0)::int,
       EXISTS (SELECT FROM pg_operator WHERE (oprname, oprleft, oprright) = (o.oprname, o.oprleft, o.oprright) AND oid < 16384)
     FROM pg_operator o WHERE oid >= 16384 AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oid < 16384)
-    UNION ALL SELECT tableoid, oid, 'cast', 'pg_catalog'::regnamespace, ARRAY[castsource, casttarget], 2, 0::oid, false
+    UNION ALL SELECT tableoid, oid, 'cast', 'pg_catalog'::regnamespace, ARRAY[castsource, casttarget], 2, false
     FROM pg_cast WHERE oid >= 16384 AND castmethod = 'f'
       AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typtype = 'd'))
-  SELECT name, json_agg(json_build_object('schema', nspname, 'required', required, 'variadic', variadic_type <> 0,
+  SELECT name, json_agg(json_build_object('schema', nspname, 'required', required, 'variadic', false,
     'repeats_built_in', repeats, 'parameters', ARRAY(
       WITH RECURSIVE under(place, type, is_array) AS (
-        SELECT place, CASE WHEN variadic_type <> 0 AND place = cardinality(types) THEN variadic_type ELSE type END, false
+        SELECT place, type, false
         FROM unnest(types) WITH ORDINALITY given(type, place)
         UNION ALL SELECT place, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, is_array OR typtype <> 'd'
         FROM under JOIN pg_type ON oid = type WHERE typtype = 'd' OR (typcategory = 'A' AND typelem <> 0))
@@ -262,8 +259,6 @@ CREATE OR REPLACE FUNCTION @mirror@.announce_routines (statement text) RETURNS v
 BEGIN
   IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() c WHERE NOT in_extension AND schema_name IS DISTINCT FROM 'pg_temp' AND CASE
       WHEN classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_extension'::regclass) THEN true
-      WHEN classid = 'pg_proc'::regclass THEN EXISTS (
-        SELECT FROM pg_proc own JOIN pg_proc built_in USING (proname) WHERE own.oid = objid AND built_in.oid < 16384)
       WHEN NOT starts_with(command_tag, 'ALTER') OR objsubid <> 0 THEN false
       WHEN classid IN ('pg_namespace'::regclass, 'pg_type'::regclass) OR EXISTS (
         SELECT FROM pg_class r JOIN pg_type t ON t.oid = reltype JOIN pg_depend ON refobjid = ANY (ARRAY[t.oid, typarray])

@@ -204,6 +204,7 @@ BEGIN
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE', 'CREATE TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_routines(statement); END IF;
+  IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_functions(event, statement); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
   IF event = 'sql_drop' OR tag ^@ 'ALTER' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
   PERFORM @mirror@.announce_access(event, tag, statement);

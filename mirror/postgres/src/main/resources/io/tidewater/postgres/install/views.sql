@@ -16,9 +16,12 @@ CREATE OR REPLACE FUNCTION @mirror@.view_uses (target oid) RETURNS TABLE (catalo
   WHERE ev_class = target AND rulename = '_RETURN' AND (refclassid, refobjid) <> ('pg_class'::regclass, target)
 $$;
 
+CREATE OR REPLACE FUNCTION @mirror@.has_whole_row (tree text, relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM pg_class WHERE oid = relation AND strpos(tree, format(':varattno 0 :vartype %s ', reltype)) > 0);
+END $$;
+
 CREATE OR REPLACE FUNCTION @mirror@.uses_whole_row (target oid, relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN EXISTS (SELECT FROM pg_rewrite, pg_class c WHERE ev_class = target AND rulename = '_RETURN' AND c.oid = relation
-  AND strpos(ev_action::text, format(':varattno 0 :vartype %s ', reltype)) > 0);
+BEGIN RETURN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND rulename = '_RETURN' AND @mirror@.has_whole_row(ev_action::text, relation));
 END $$;
 
 -- PostgreSQL records no use of the columns in a join's whole row. That is of type record, and only a join with an alias has one.
@@ -36,22 +39,35 @@ BEGIN RETURN NOT EXISTS (SELECT FROM @mirror@.view_uses(target) WHERE CASE
   ELSE NOT has_column_privilege(owner, object, part::smallint, 'SELECT') END);
 END $$;
 
--- Something that a view uses and that may show any table's values: PostgreSQL's statistics, or a function, since what a
--- body or a query's text reads is not recorded. Only compiled code that is immutable is trusted not to.
+-- PostgreSQL's functions that read the tables which a text names.
+CREATE OR REPLACE FUNCTION @mirror@.blind_built_ins () RETURNS name[] LANGUAGE sql IMMUTABLE AS $$
+  SELECT '{query_to_xml,query_to_xml_and_xmlschema,table_to_xml,table_to_xml_and_xmlschema,schema_to_xml,
+    schema_to_xml_and_xmlschema,database_to_xml,database_to_xml_and_xmlschema,ts_stat,ts_rewrite}'::name[]
+$$;
+
+-- One of those, or PostgreSQL's statistics, that a parsed query uses. Uses of PostgreSQL's own objects are not recorded.
+CREATE OR REPLACE FUNCTION @mirror@.blind_built_in (tree text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN coalesce((
+  SELECT min(proname::text) FROM pg_proc WHERE proname = ANY (@mirror@.blind_built_ins()) AND strpos(tree, format(':funcid %s ', oid)) > 0), (
+  SELECT min(samples::text) FROM unnest('{pg_statistic,pg_statistic_ext_data}'::regclass[]) samples
+  WHERE strpos(tree, format(':relid %s ', samples::oid)) > 0));
+END $$;
+
+-- Whether it can be told what a function reads: its body is in SQL, or it is compiled and immutable, and so reads nothing.
+-- An aggregate counts as such, and depends on its functions.
+CREATE OR REPLACE FUNCTION @mirror@.is_transparent (target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+  WHERE p.oid = target AND (lanname = 'sql' OR lanname IN ('c', 'internal') AND provolatile = 'i'));
+END $$;
+
+-- Something that a view uses and that may show excluded values.
 CREATE OR REPLACE FUNCTION @mirror@.blind_reader (target oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN coalesce((
   SELECT min(proname::text) FROM @mirror@.view_uses(target)
     JOIN pg_proc p ON p.oid = CASE catalog WHEN 'pg_proc'::regclass THEN object
       WHEN 'pg_operator'::regclass THEN (SELECT oprcode::oid FROM pg_operator WHERE oid = object) END
-    JOIN pg_language l ON l.oid = prolang
-  WHERE NOT (lanname IN ('c', 'internal') AND provolatile = 'i' AND prokind <> 'a')), (
-  -- Uses of PostgreSQL's own functions are not recorded.
-  SELECT min(proname::text) FROM pg_rewrite, pg_proc p WHERE ev_class = target AND rulename = '_RETURN'
-    AND proname = ANY ('{query_to_xml,query_to_xml_and_xmlschema,table_to_xml,table_to_xml_and_xmlschema,schema_to_xml,
-      schema_to_xml_and_xmlschema,database_to_xml,database_to_xml_and_xmlschema,ts_stat,ts_rewrite}'::name[])
-    AND strpos(ev_action::text, format(':funcid %s ', p.oid)) > 0), (
-  SELECT min(samples::text) FROM pg_rewrite, unnest('{pg_statistic,pg_statistic_ext_data}'::regclass[]) samples
-  WHERE ev_class = target AND rulename = '_RETURN' AND strpos(ev_action::text, format(':relid %s ', samples::oid)) > 0));
+  WHERE NOT @mirror@.is_transparent(p.oid) OR @mirror@.function_exposure(p.oid) IS NOT NULL), (
+  SELECT min(@mirror@.blind_built_in(ev_action::text)) FROM pg_rewrite WHERE ev_class = target AND rulename = '_RETURN'));
 END $$;
 
 -- The views that may read an excluded table or column, even through other views, each with a reason. Their literals may be its values.
@@ -92,6 +108,34 @@ BEGIN RETURN (
   ORDER BY c.xmax = '0' DESC, n.xmax = '0' DESC LIMIT 1);
 END $$;
 
+-- The functions that an object's text calls by name, and that the mirror knows. A cast prints without its function.
+CREATE OR REPLACE FUNCTION @mirror@.calls_of (class regclass, owner oid) RETURNS TABLE (oid bigint, namespace name, name name) LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN QUERY
+  SELECT DISTINCT id::bigint, schema, proname FROM pg_depend JOIN @mirror@.own_functions() ON id = refobjid JOIN pg_proc p ON p.oid = id
+  WHERE (classid, objid, refclassid) = (class, owner, 'pg_proc'::regclass) AND NOT EXISTS (SELECT FROM pg_cast WHERE castfunc = id) ORDER BY 1;
+END $$;
+
+-- A printed query, with what its names mean. The owner is a view's rule or a function, and the tree is its parsed form.
+CREATE OR REPLACE FUNCTION @mirror@.definition (class regclass, owner oid, tree text, printed text, omission text) RETURNS json LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (
+  WITH uses(catalog, object, part) AS MATERIALIZED (SELECT refclassid, refobjid, refobjsubid FROM pg_depend WHERE (classid, objid) = (class, owner)
+    AND NOT EXISTS (SELECT FROM pg_rewrite WHERE (tableoid, oid) = (class, owner) AND (refclassid, refobjid) = ('pg_class'::regclass, ev_class))),
+  calls AS MATERIALIZED (SELECT * FROM @mirror@.calls_of(class, owner))
+  SELECT json_build_object('query', CASE WHEN omission IS NULL THEN printed END, 'omission', omission, 'calls', ARRAY(SELECT to_json(calls) FROM calls),
+    'own_routine', (SELECT min(pg_describe_object(catalog, object, 0)) FROM uses
+      WHERE (catalog = 'pg_operator'::regclass OR catalog = 'pg_proc'::regclass AND object::bigint NOT IN (SELECT oid FROM calls)) AND NOT EXISTS (
+        SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+        WHERE (classid, objid, deptype) = (catalog, object, 'e') AND extname = 'citext' AND (catalog = 'pg_operator'::regclass
+          OR EXISTS (SELECT FROM pg_proc WHERE oid = object AND prokind = 'a' AND proname IN ('min', 'max'))))),
+    'inputs', ARRAY(
+      SELECT json_build_object('oid', c.oid::bigint, 'namespace', nspname, 'name', relname, 'whole', whole, 'columns', ARRAY(
+        SELECT json_build_object('number', attnum, 'name', attname,
+          'used', whole OR EXISTS (SELECT FROM uses WHERE (catalog, object, part) = ('pg_class'::regclass, c.oid, attnum)))
+        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, @mirror@.has_whole_row(tree, c.oid) whole
+      WHERE c.oid = ANY (ARRAY(SELECT object FROM uses WHERE catalog = 'pg_class'::regclass)) AND relkind <> 'c' ORDER BY c.oid)));
+END $$;
+
 -- Printing locks the relations until the commit, so that their names hold in the statement after it.
 CREATE OR REPLACE FUNCTION @mirror@.view_definition (target oid) RETURNS json LANGUAGE plpgsql
 SET
@@ -118,22 +162,8 @@ BEGIN
 omission := coalesce((SELECT excluded FROM @mirror@.excluded_inputs(ARRAY[target])),
   -- Capture must be able to read every notice.
   CASE WHEN octet_length(printed) >= 1000000 THEN 'its definition has 1 MB or more' END);
-RETURN (
-  WITH uses AS MATERIALIZED (SELECT * FROM @mirror@.view_uses(target))
-  SELECT json_build_object('query', CASE WHEN omission IS NULL THEN printed END, 'omission', omission,
-    'own_routine', (SELECT min(pg_describe_object(catalog, object, 0)) FROM uses
-      WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND NOT EXISTS (
-        SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-        WHERE (classid, objid, deptype) = (catalog, object, 'e') AND extname = 'citext' AND (catalog = 'pg_operator'::regclass
-          OR EXISTS (SELECT FROM pg_proc WHERE oid = object AND prokind = 'a' AND proname IN ('min', 'max'))))),
-    'inputs', ARRAY(
-      SELECT json_build_object('oid', c.oid::bigint, 'namespace', nspname, 'name', relname, 'whole', whole, 'columns', ARRAY(
-        SELECT json_build_object('number', attnum, 'name', attname,
-          'used', whole OR EXISTS (SELECT FROM uses WHERE (catalog, object, part) = ('pg_class'::regclass, c.oid, attnum)))
-        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, @mirror@.uses_whole_row(target, c.oid) whole
-      WHERE c.oid = ANY (ARRAY(SELECT object FROM uses WHERE catalog = 'pg_class'::regclass)) ORDER BY c.oid))
-  WHERE printed IS NOT NULL);
+RETURN (SELECT @mirror@.definition('pg_rewrite', oid, ev_action::text, printed, omission)
+  FROM pg_rewrite WHERE ev_class = target AND rulename = '_RETURN' AND printed IS NOT NULL LIMIT 1);
 END $$;
 
 -- A lock for each view, which no other role can take. It is always empty: a row that an open transaction has inserted

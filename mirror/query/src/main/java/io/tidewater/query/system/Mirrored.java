@@ -1,6 +1,7 @@
 package io.tidewater.query.system;
 
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
@@ -17,6 +18,9 @@ import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,6 +123,18 @@ public record Mirrored(TableSchema schema, boolean feed) {
                 CollationAttributes.of(column).orElse(type.defaultCollation()),
                 column.attributes().get("domain").isPresent(),
                 type);
+    }
+
+    /** The columns that {@code *} stands for. */
+    List<ResultColumn> rowType() {
+        SortedMap<Integer, ResultColumn> all = new TreeMap<>();
+        BiFunction<String, SqlType, ResultColumn> of =
+                (name, type) -> new ResultColumn(name, type.plain(), type.modifier());
+        relation()
+                .columns()
+                .forEach(column -> all.put(Column.place(column.id()), of.apply(column.name(), column.declared())));
+        computedColumns().forEach(column -> all.put(column.id(), of.apply(column.name(), column.type())));
+        return List.copyOf(all.values());
     }
 
     Relation.Table relation() {

@@ -140,6 +140,7 @@ public final class MirroredViews {
                         .orElseThrow(() -> refusal(view, definition.omission().orElseThrow())),
                 columns(view),
                 definition.inputs().stream().map(input -> bind(view, input)).toList(),
+                definition.calls(),
                 heading.invoker(),
                 heading.barrier());
     }
@@ -176,6 +177,13 @@ public final class MirroredViews {
             new Mirrored(table, false).computedColumns().forEach(column -> columns.put(column.id(), column.name()));
             return new Names(new Relation.Name(table.namespace(), table.name()), columns);
         });
+    }
+
+    /** The present columns of a table or view, by its oid at the source. */
+    Optional<List<ResultColumn>> columnsOf(long oid) {
+        return Optional.ofNullable(byOid.get(oid))
+                .map(MirroredViews::columns)
+                .or(() -> table(oid).map(table -> new Mirrored(table, false).rowType()));
     }
 
     private Relation.Bound bind(SourceView view, SourceView.Input input) {

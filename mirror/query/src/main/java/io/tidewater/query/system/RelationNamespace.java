@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSecurity;
 import io.tidewater.dialect.collation.CollationAttributes;
@@ -48,6 +49,7 @@ public final class RelationNamespace {
     private final List<TableSchema> tables;
     private final Attributes database;
     private final MirroredViews views;
+    private final MirroredFunctions functions;
     private final SourceNames sourceNames;
     private final AwaitedNames awaited;
     private final Map<String, List<SourceRoutine>> routines;
@@ -104,6 +106,11 @@ public final class RelationNamespace {
         @Override
         public void requireExecute(long function, String name, Actor caller) {
             guard().requireExecute(function, name, caller);
+        }
+
+        @Override
+        public void requireSchemaOf(long function, String schema, Actor caller) {
+            guard().requireSchemaOf(function, schema, caller);
         }
 
         @Override
@@ -180,6 +187,12 @@ public final class RelationNamespace {
         }
 
         @Override
+        public Optional<FunctionCatalog> sourceFunctions() {
+            return Optional.of(namespace.functions.seenOn(
+                    path, inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants)));
+        }
+
+        @Override
         public List<SourceRoutine> routines(String name) {
             return namespace.routines.getOrDefault(name, List.of()).stream()
                     .filter(path::finds)
@@ -220,6 +233,7 @@ public final class RelationNamespace {
         this.tables = tables;
         this.database = database;
         views = new MirroredViews(tables, database);
+        functions = new MirroredFunctions(database, views);
         types = Suppliers.memoize(() ->
                 new TypeRows(tables, List.copyOf(views.all()), new Domains(database, tables, views.all())).names());
         sourceNames = SourceNames.of(database);

@@ -55,6 +55,17 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         }
     }
 
+    /** Grants here take no notice of the source's schemas. */
+    void requireSchemaOf(long oid, String schema, Actor caller) {
+        Optional<RoleRights> role = caller instanceof Actor.Role other
+                ? rights.access().role(other.oid())
+                : rights.role().filter(_ -> rights.grants().asSource());
+        if (role.flatMap(it -> rights.access().function(oid).filter(known -> !it.mayUseSchema(known.schema())))
+                .isPresent()) {
+            throw Denials.denied("schema " + schema);
+        }
+    }
+
     Set<String> closedColumns(Relation relation, Actor actor) {
         Guarded guarded = guarded(relation).orElse(null);
         RoleRights reader = guarded == null ? null : reader(guarded, actor).orElse(null);
@@ -143,7 +154,8 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
                 .map(SourceView.Input::oid)
                 .toList()
                 .indexOf(guarded.target().oid().orElseThrow());
-        return new RowSecurity.Policy(policy.name(), policy.permissive(), text, inputs.get(own), inputs);
+        return new RowSecurity.Policy(
+                policy.name(), policy.permissive(), text, inputs.get(own), inputs, condition.calls());
     }
 
     private Actor actor(long role) {

@@ -84,8 +84,9 @@ final class ViewDependencies {
                         .filter(this::lacksType)
                         .isPresent()
                 || view.definition()
-                        .filter(it ->
-                                it.omission().isPresent() || it.ownRoutine().isPresent())
+                        .filter(it -> it.omission().isPresent()
+                                || it.ownRoutine().isPresent()
+                                || !it.calls().isEmpty())
                         .isPresent();
     }
 

@@ -31,8 +31,8 @@ class MirroredViewsTest {
             8,
             new SourceView.Heading(
                     "public", "v", List.of(new SourceView.Output("name", "text", -1)), false, false, false, true),
-            Optional.of(
-                    new SourceView.Definition(Optional.of(QUERY), Optional.empty(), List.of(INPUT), Optional.empty())));
+            Optional.of(new SourceView.Definition(
+                    Optional.of(QUERY), Optional.empty(), List.of(INPUT), List.of(), Optional.empty())));
 
     @Test
     void aQueryIsNotShownWithNamesThatARenameHasOutdated() {

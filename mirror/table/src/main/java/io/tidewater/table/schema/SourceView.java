@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Json;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -53,10 +54,19 @@ public record SourceView(int id, long oid, Heading heading, Optional<Definition>
     /**
      * @param query as the source printed it. Its names are those of that moment, and {@code inputs} says what they mean.
      * @param omission why there is no query, if there is none
-     * @param ownRoutine a function or operator that it uses, and that is not one of PostgreSQL's
+     * @param calls the source's own functions that it calls by name
+     * @param ownRoutine any other function or operator that it uses, and that is not one of PostgreSQL's
      */
     public record Definition(
-            Optional<String> query, Optional<String> omission, List<Input> inputs, Optional<String> ownRoutine) {}
+            Optional<String> query,
+            Optional<String> omission,
+            List<Input> inputs,
+            List<SourceFunction.Ref> calls,
+            Optional<String> ownRoutine) {
+        public Definition {
+            calls = Objects.requireNonNullElse(calls, List.of());
+        }
+    }
 
     /** @param whole whether the query uses its row as one value, which then has the columns of the moment */
     public record Input(long oid, String namespace, String name, List<InputColumn> columns, boolean whole) {}

@@ -481,7 +481,12 @@ class RareFormsIT {
             String row = "FROM late.marks WHERE id = " + id;
             update(source, rivals.get(id).getValue() + "; INSERT INTO marks VALUES (%d, 'a', 'b', 's')".formatted(id));
             awaitRow("SELECT id " + row);
-            assertRefused("SELECT " + rivals.get(id).getKey() + " " + row);
+            String query = "SELECT " + rivals.get(id).getKey() + " " + row;
+            if (rivals.get(id).getKey().endsWith(")")) {
+                assertSame(query);
+            } else {
+                assertRefused(query);
+            }
         }
 
         update(source, "DROP FUNCTION concat(text, varchar), ltrim(text, varchar), own(bulk) CASCADE");
@@ -840,11 +845,11 @@ class RareFormsIT {
         Eventually.until(
                 "the routines are known",
                 () -> catchThrowableOfType(SQLException.class, () -> rows(live, "SELECT p::text FROM jobs")) != null);
+        String[] overloaded = Stream.of("concat(a, b)", "round(id, 1)", "concat_ws('-', id, 2)")
+                .map("SELECT %s FROM jobs"::formatted)
+                .toArray(String[]::new);
         String[] rivalled = Stream.of(
-                        "concat(a, b)",
                         "date_trunc('month', d)",
-                        "round(id, 1)",
-                        "concat_ws('-', id, 2)",
                         "a || b",
                         "b = 'x'",
                         "b IN ('x', 'y')",
@@ -858,6 +863,7 @@ class RareFormsIT {
                 .toArray(String[]::new);
 
         assertSame(rivalled);
+        assertSame(overloaded);
         assertRefused(
                 "SELECT p::text FROM jobs",
                 "SELECT ARRAY[p]::text[] FROM jobs",
@@ -865,12 +871,13 @@ class RareFormsIT {
                 "SELECT to_json(jobs) FROM jobs");
         onBoth("SET search_path = public, own");
         assertRefused(rivalled);
+        assertSame(overloaded);
         assertSame(
                 "SELECT b IS DISTINCT FROM NULL, trim(a::varchar), substring(a::varchar FROM 1) FROM jobs",
                 "SELECT concat(id, a), concat(p), pg_catalog.concat(a, b), a OPERATOR(pg_catalog.||) b, a || 'x', 'x' || 'y', upper(a) FROM jobs",
                 "SELECT round(x, 1), date_trunc('day', d::timestamp), concat_ws('-', a), a = 'a', 'x' = 'y', ns @> '{1}', id::text FROM jobs ORDER BY p");
         onBoth("SET search_path = own, pg_catalog, public");
-        assertRefused("SELECT upper(a) FROM jobs");
+        assertSame("SELECT upper(a) FROM jobs");
     }
 
     private void change(String sql) throws SQLException {

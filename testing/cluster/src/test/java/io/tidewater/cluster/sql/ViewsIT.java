@@ -234,7 +234,7 @@ class ViewsIT {
     void whatCannotBeAnsweredExactlyIsRefused() throws SQLException {
         change("""
                 CREATE TABLE by_row (id int PRIMARY KEY); ALTER TABLE by_row ENABLE ROW LEVEL SECURITY;
-                CREATE FUNCTION lower(int) RETURNS text LANGUAGE sql RETURN 'x';
+                CREATE FUNCTION lower(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'x'; END $$;
                 CREATE VIEW of_hidden AS TABLE hidden; CREATE VIEW above AS TABLE of_hidden; CREATE VIEW hidden_view AS SELECT 1;
                 CREATE VIEW of_pin AS SELECT id FROM people WHERE pin > 's'; CREATE VIEW of_row AS SELECT people::text FROM people;
                 CREATE VIEW of_policy AS TABLE by_row; CREATE VIEW of_function AS SELECT lower(id) FROM sales;
@@ -247,7 +247,7 @@ class ViewsIT {
         assertThat(failure(live, "TABLE of_pin")).startsWith("0A000").contains("people.pin");
         assertThat(failure(live, "TABLE of_row")).startsWith("0A000").contains("people.pin");
         assertThat(failure(live, "TABLE of_policy")).startsWith("0A000").contains("row security");
-        assertThat(failure(live, "TABLE of_function")).startsWith("0A000").contains("public.lower(integer)");
+        assertThat(failure(live, "TABLE of_function")).startsWith("0A000").contains("it uses lower");
         assertThat(failure(live, "TABLE of_server")).startsWith("0A000").contains("version");
         assertThat(failure(live, "TABLE of_catalog")).startsWith("0A000").contains("pg_class");
         assertThat(failure(live, "TABLE hidden_view")).startsWith("42P01");

@@ -1,0 +1,81 @@
+package io.tidewater.dialect.analysis;
+
+import com.google.common.collect.Streams;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.SourceFunction;
+import java.util.List;
+import java.util.Optional;
+
+/** The types that the source's functions declare, and the conversion of arguments and results to them. */
+record DeclaredTypes(Analysis analysis) {
+    SqlType of(SourceFunction.Type type) {
+        return fields(type)
+                .map(columns -> SqlType.record(columns.stream()
+                        .map(column -> new SqlType.Field(column.name(), column.type()))
+                        .toList()))
+                .orElseGet(() -> named(type.name()));
+    }
+
+    /** Empty unless it is a type of rows whose columns are known. */
+    Optional<List<ResultColumn>> fields(SourceFunction.Type type) {
+        return type.relation() != 0
+                ? analysis.catalog.sourceFunctions().flatMap(all -> all.columnsOf(type.relation()))
+                : type.fields()
+                        .map(outputs -> outputs.stream()
+                                .map(output -> new ResultColumn(
+                                        output.name(), named(output.type()).plain(), output.modifier()))
+                                .toList());
+    }
+
+    /** An enum has the labels that the statement's columns have, which may be newer than the function's. */
+    private SqlType named(String name) {
+        SqlType type = SqlType.parse(name);
+        SqlType scalar = analysis.known(type.scalar());
+        return type.scalar().equals(type) ? scalar : scalar.array();
+    }
+
+    /** As an assignment converts it. */
+    Expr assign(Expr value, SqlType type) {
+        if (type.is(Kind.RECORD) && value.type().is(Kind.RECORD)) {
+            Expr row = row(type, Core.fields(value));
+            return value.isCallOf(Core.ROW) ? row : Core.ifPresent(value, row);
+        } else if (!Coercion.isAssignable(value.type(), type)) {
+            throw new PgException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "a value of type %s is no %s".formatted(value.type().plain(), type));
+        }
+        return Casts.explicit(analysis.functions, value, type);
+    }
+
+    /** The same, with the precision or length that a column of a row type has. */
+    NamedValue assign(NamedValue given, ResultColumn column) {
+        Expr value = assign(given.value(), column.type());
+        if (column.modifier() >= 0 && column.modifier() != given.modifier()) {
+            value = new CastAnalyzer(analysis.expressions(Scope.TOP)).assigned(value, column.modifier());
+        }
+        return new NamedValue(column.name(), value, column.modifier());
+    }
+
+    private Expr row(SqlType type, List<Expr> values) {
+        requireCount(values.size(), type.members().size());
+        return Core.row(
+                type.members().stream().map(SqlType.Field::name).toList(),
+                Streams.zip(values.stream(), type.members().stream(), (value, field) -> assign(value, field.type()))
+                        .toList());
+    }
+
+    static void requireCount(int given, int declared) {
+        if (given != declared) {
+            throw new PgException(
+                    SqlState.DATATYPE_MISMATCH, "it gives %d columns where %d are declared".formatted(given, declared));
+        }
+    }
+}

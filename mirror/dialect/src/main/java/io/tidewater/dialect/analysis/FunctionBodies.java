@@ -1,0 +1,123 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceView;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** Enters the bodies of the source's functions: under their own names, search paths and roles. */
+final class FunctionBodies {
+    /** The settings that a function may set: the search path, and those that change no answer. */
+    private static final Pattern FOLLOWED = Pattern.compile("search_path|enable_.*|jit(_.*)?|.*_cost|.*_mem|.*_timeout"
+            + "|.*_collapse_limit|(max|min)_parallel_.*|log_.*|plan_cache_mode|client_min_messages|effective_.*");
+
+    private record Open(long function, Actor caller) {}
+
+    private final Analysis analysis;
+    private final Deque<Open> open = new ArrayDeque<>();
+
+    FunctionBodies(Analysis analysis) {
+        this.analysis = analysis;
+    }
+
+    boolean isInside() {
+        return !open.isEmpty();
+    }
+
+    void checkRead(Relation relation) {
+        if (isInside() && !functions().isMirrored(relation)) {
+            throw PgException.unsupported("reading the catalog " + relation.name() + " in a function");
+        }
+    }
+
+    /** @throws PgException unless the caller may call it, and its declaration leaves hope of inlining it */
+    SourceFunction.Body callable(SourceFunction function) {
+        if (function.obstacle().isPresent()) {
+            throw FunctionCatalog.refusal(function, function.obstacle().get());
+        }
+        analysis.catalog.requireExecute(function.oid(), function.name(), analysis.readers.caller());
+        SourceFunction.Body body = function.body().orElseThrow(() -> FunctionCatalog.outdated(function));
+        SourceFunction.Sql sql = function.sql().orElseThrow();
+        SourceView.Definition definition = body.definition();
+        definition
+                .omission()
+                .or(() -> definition.ownRoutine().map("it uses the source's own %s"::formatted))
+                .or(() -> sql.settings().keySet().stream()
+                        .filter(FOLLOWED.asMatchPredicate().negate())
+                        .findFirst()
+                        .map("it sets %s"::formatted))
+                .ifPresent(reason -> {
+                    throw FunctionCatalog.refusal(function, reason);
+                });
+        return body;
+    }
+
+    /** The caller computes it. */
+    Expr defaultOf(SourceFunction function, SourceFunction.Body body, int parameter) {
+        String sql = body.defaults().get(parameter - function.signature().required());
+        return within(
+                function,
+                () -> analysis.views.bound(
+                        sql,
+                        functions().inputs(function),
+                        body.definition().calls(),
+                        () -> analysis.expressions(Scope.TOP).analyze(Parser.vettedExpression(sql))));
+    }
+
+    /** PostgreSQL may never run the body, so a constant in it that fails is left for the rows that come to it. */
+    <T> T analyze(Invocation call, Function<Query, T> analyzer) {
+        SourceFunction function = call.function();
+        SourceView.Definition definition = call.body().definition();
+        String sql = definition.query().orElseThrow();
+        Supplier<T> body = () -> analysis.part(true, () -> {
+            call.arguments().forEach(argument -> analysis.learn(argument.type()));
+            call.columns().forEach(column -> analysis.learn(column.type()));
+            return analyzer.apply(Parser.body(sql, !call.body().quoted()));
+        });
+        Supplier<T> named = call.body().quoted()
+                ? () -> analysis.views.unbound(sql, body)
+                : () -> analysis.views.bound(sql, functions().inputs(function), definition.calls(), body);
+        Supplier<T> onPath = () -> analysis.under(functions().within(function, analysis.readers.caller()), named);
+        return within(
+                function, () -> call.sql().definer() ? asOwner(function, onPath) : analysis.readers.asCaller(onPath));
+    }
+
+    private <T> T asOwner(SourceFunction function, Supplier<T> body) {
+        return analysis.readers.as(
+                analysis.catalog.ownerOfFunction(function.oid()),
+                analysis.readers.needsGrants() && analysis.catalog.needsGrantsInDefiners(),
+                body);
+    }
+
+    private <T> T within(SourceFunction function, Supplier<T> part) {
+        var opened = new Open(function.oid(), analysis.readers.caller());
+        if (open.contains(opened)) {
+            throw FunctionCatalog.refusal(function, "it calls itself");
+        }
+        open.push(opened);
+        try {
+            return part.get();
+        } catch (PgException e) {
+            PgException refusal = FunctionCatalog.refusal(function, "");
+            throw String.valueOf(e.getMessage()).startsWith(String.valueOf(refusal.getMessage()))
+                    ? new PgException(e.state(), String.valueOf(e.getMessage()), e)
+                    : ViewAnalyzer.outside(e, reason -> FunctionCatalog.refusal(function, reason));
+        } finally {
+            open.pop();
+        }
+    }
+
+    private FunctionCatalog functions() {
+        return analysis.catalog.sourceFunctions().orElseThrow();
+    }
+}

@@ -1,0 +1,126 @@
+package io.tidewater.dialect.analysis;
+
+import com.google.common.collect.Streams;
+import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.function.Polymorphism;
+import io.tidewater.dialect.function.SourceOverloads;
+import io.tidewater.dialect.plan.Derivation;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * A call of one of the source's functions that can be inlined.
+ *
+ * @param arguments one for each parameter, in its type
+ * @param columns those of the result. There is just one unless {@code returnsRows}.
+ */
+record Invocation(
+        SourceFunction function,
+        SourceFunction.Sql sql,
+        SourceFunction.Body body,
+        List<Expr> arguments,
+        List<ResultColumn> columns,
+        boolean returnsRows) {
+
+    /** @param given the arguments as they were written */
+    static Invocation of(ExpressionAnalyzer site, SourceOverloads.Match match, List<Expr> given) {
+        SourceFunction function = match.candidate().function().orElseThrow();
+        SourceFunction.Body body = site.analysis.bodies.callable(function);
+        SourceFunction.Sql sql = function.sql().orElseThrow();
+        List<SourceFunction.Parameter> parameters = function.signature().parameters();
+        var polymorphism = new Polymorphism();
+        List<List<Expr>> values = new ArrayList<>();
+        for (int place = 0; place < parameters.size(); place++) {
+            int at = place;
+            List<Integer> sources = IntStream.range(0, given.size())
+                    .filter(i -> match.places().get(i) == at)
+                    .boxed()
+                    .toList();
+            values.add(
+                    sources.isEmpty()
+                            ? List.of(site.analysis.bodies.defaultOf(function, body, place))
+                            : sources.stream().map(given::get).toList());
+            String wanted =
+                    (sources.isEmpty() ? parameters.get(place).type() : match.wanted(sources.getFirst())).name();
+            if (Polymorphism.isPolymorphic(wanted)) {
+                values.getLast().forEach(value -> polymorphism.add(wanted, value.type()));
+            }
+        }
+        var types = new DeclaredTypes(site.analysis);
+        Function<SourceFunction.Type, SqlType> typeOf =
+                type -> Polymorphism.isPolymorphic(type.name()) ? polymorphism.resolve(type.name()) : types.of(type);
+        List<Expr> arguments = new ArrayList<>();
+        for (List<Expr> each : values) {
+            SqlType type = typeOf.apply(parameters.get(arguments.size()).type());
+            boolean spread = match.spread() && arguments.size() == parameters.size() - 1;
+            arguments.add(spread ? site.array(type.element(), each) : types.assign(each.getFirst(), type));
+        }
+        Optional<List<ResultColumn>> fields =
+                types.fields(sql.result()).map(found -> resolved(found, sql, polymorphism));
+        if (fields.isEmpty()
+                && (sql.result().relation() != 0 || sql.result().name().matches("record|void"))) {
+            throw FunctionCatalog.refusal(
+                    function,
+                    "the columns of its result, %s, are not known"
+                            .formatted(sql.result().name()));
+        }
+        return new Invocation(
+                function,
+                sql,
+                body,
+                List.copyOf(arguments),
+                fields.orElseGet(() -> List.of(new ResultColumn(sql.resultName(), typeOf.apply(sql.result()), -1))),
+                fields.isPresent());
+    }
+
+    private static List<ResultColumn> resolved(
+            List<ResultColumn> fields, SourceFunction.Sql sql, Polymorphism polymorphism) {
+        return sql.result()
+                .fields()
+                .map(declared -> Streams.zip(
+                                fields.stream(),
+                                declared.stream().map(SourceView.Output::type),
+                                (field, type) -> Polymorphism.isPolymorphic(type)
+                                        ? new ResultColumn(field.name(), polymorphism.resolve(type), -1)
+                                        : field)
+                        .toList())
+                .orElse(fields);
+    }
+
+    Invocation with(List<Expr> others) {
+        return new Invocation(function, sql, body, others, columns, returnsRows);
+    }
+
+    /** In a quoted body every parameter has the collation of the call. The other form was given the default one for good. */
+    Scope scope() {
+        Derivation ofCall = Derivation.of(collatable()).asColumn();
+        return Scope.ofBody(new FunctionArguments(
+                body.label(),
+                Streams.zip(function.signature().parameters().stream(), arguments.stream(), (parameter, value) -> {
+                            Derivation own = body.quoted() ? ofCall : Derivation.of(value.type());
+                            return new NamedValue(
+                                    parameter.name(), value.type().isCollatable() ? own.mark(value) : value);
+                        })
+                        .toList()));
+    }
+
+    /** A result has the collation of the call, whatever the body gives it. */
+    Expr collated(Expr result) {
+        if (!result.type().isCollatable()) {
+            return result;
+        }
+        return (collatable().isEmpty() ? Derivation.of(result.type()) : Derivation.of(collatable())).mark(result);
+    }
+
+    private List<Expr> collatable() {
+        return arguments.stream().filter(value -> value.type().isCollatable()).toList();
+    }
+}

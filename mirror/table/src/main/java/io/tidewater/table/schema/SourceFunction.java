@@ -1,0 +1,117 @@
+package io.tidewater.table.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidewater.base.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A function or aggregate of the source's own, which is one attribute of the database. Those that cannot be called here are
+ * listed too, since the source may choose them among overloads.
+ *
+ * @param stamp the transaction that wrote it
+ * @param builtIns the signatures of PostgreSQL's functions of the same name
+ * @param obstacle why it cannot be called here, if its declaration tells
+ * @param sql present unless there is an obstacle
+ * @param body empty also from DDL that may have outdated it until it is described again
+ */
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public record SourceFunction(
+        long oid,
+        long stamp,
+        String namespace,
+        String name,
+        Signature signature,
+        List<Signature> builtIns,
+        Optional<String> obstacle,
+        Optional<Sql> sql,
+        Optional<Body> body) {
+    public static final String TOPIC = "functions";
+
+    public SourceFunction {
+        requireNonNull(namespace);
+        requireNonNull(name);
+        requireNonNull(signature);
+        builtIns = requireNonNullElse(builtIns, List.of());
+    }
+
+    /**
+     * @param required how many of the parameters have no default
+     * @param variadic whether the last takes any number of arguments
+     */
+    public record Signature(List<Parameter> parameters, int required, boolean variadic) {
+        public Signature {
+            parameters = List.copyOf(parameters);
+        }
+    }
+
+    /** @param name empty if it has none */
+    public record Parameter(String name, Type type) {}
+
+    /**
+     * @param name as {@link ColumnType#sourceName}. In place of a domain stands its base.
+     * @param relation the oid of the table or view whose rows have this type, or 0
+     * @param fields of a composite type, or of a record that output parameters describe
+     */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public record Type(String name, boolean domain, long relation, Optional<List<SourceView.Output>> fields) {}
+
+    /**
+     * What a function in the language SQL declares.
+     *
+     * @param resultName that of its only output parameter, or empty
+     * @param definer whether it runs as its owner
+     * @param settings those that it sets while it runs, by their names in lower case
+     */
+    public record Sql(
+            Type result,
+            String resultName,
+            boolean returnsSet,
+            boolean strict,
+            boolean definer,
+            Map<String, String> settings) {}
+
+    /**
+     * @param quoted whether it is text whose names are looked up at each call. Otherwise they are bound as a view's are.
+     * @param label the function's name when it was printed, which may qualify those of parameters
+     * @param defaults of the last parameters. Their names are always bound.
+     */
+    public record Body(SourceView.Definition definition, boolean quoted, String label, List<String> defaults) {}
+
+    /** A function that a stored text calls, with the name that it had when the text was printed. */
+    public record Ref(long oid, String namespace, String name) {}
+
+    public SourceFunction with(Optional<Body> other) {
+        return new SourceFunction(oid, stamp, namespace, name, signature, builtIns, obstacle, sql, other);
+    }
+
+    /** Its name and parameters alone, for the function with an oid. */
+    public SourceFunction doubted(long id) {
+        return new SourceFunction(
+                id, stamp, namespace, name, signature, builtIns, Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
+    /** Whether calls must wait until capture has described it again. */
+    public boolean isDoubted() {
+        return obstacle.isEmpty() && body.isEmpty();
+    }
+
+    public static List<SourceFunction> all(Attributes database) {
+        return database.topic(TOPIC).values().values().stream()
+                .map(SourceFunction::parse)
+                .toList();
+    }
+
+    public static Optional<SourceFunction> find(Attributes database, long oid) {
+        return database.get(TOPIC + "." + oid).map(SourceFunction::parse);
+    }
+
+    private static SourceFunction parse(String json) {
+        return Json.parse(json.getBytes(UTF_8), SourceFunction.class);
+    }
+}

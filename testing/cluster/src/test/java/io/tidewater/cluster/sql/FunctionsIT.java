@@ -1,0 +1,315 @@
+package io.tidewater.cluster.sql;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Corpus;
+import io.tidewater.testkit.corpus.Probe;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The source's own functions on a running cluster, against PostgreSQL. {@code -Dpostgres=18} tries that version. */
+class FunctionsIT {
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static Connection source;
+    private static Connection live;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(Integer.getInteger("postgres", 15), "jit = off");
+        source = postgres.connect("postgres");
+        // The driver cannot find the end of BEGIN ATOMIC.
+        for (String statement :
+                Corpus.resource(FunctionsIT.class, "functions-schema.sql").split("\n(?=CREATE)", -1)) {
+            Corpus.execute(source, statement);
+        }
+        cluster = TestCluster.ofPostgres(
+                dir,
+                postgres.url("postgres"),
+                "source.exclude_columns=orgs.secret",
+                "source.exclude_tables=vault",
+                "source.allow_tables=*",
+                "source.allow_columns=*");
+        cluster.awaitPostgres();
+        live = cluster.mirror("live");
+    }
+
+    @AfterAll
+    static void down() throws IOException, SQLException {
+        try (TestPostgres _ = postgres;
+                TestCluster _ = cluster;
+                Connection _ = source) {
+            live.close();
+        }
+    }
+
+    static Stream<String> queries() {
+        return Corpus.resource(FunctionsIT.class, "functions-queries.sql").lines();
+    }
+
+    /** Several times, so that its translation is reused with parameters and its answer maintained. */
+    @ParameterizedTest
+    @MethodSource("queries")
+    void aCallGetsTheAnswerOrTheErrorOfPostgres(String query) {
+        Object expected = outcome(source, query);
+        for (int run = 0; run < 3; run++) {
+            assertThat(outcome(live, query))
+                    .as(() -> query + ": " + failure(live, query))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            procedural(1)        | procedural   | it is written in plpgsql
+            kind(true)           | kind         | it is written in plpgsql
+            relays()             | relays       | is written in plpgsql
+            writes()             | writes       | it runs DELETE
+            two_steps()          | two_steps    | it has several statements
+            factorial_of(3)      | factorial_of | it calls itself
+            zoned(now())         | zoned        | it sets timezone
+            checked(1)           | checked      | the domain public.positive has constraints
+            any_org()            | any_org      | volatile
+            relations()          | relations    | pg_class
+            seven(unnest('{}'::int[])) | seven  | returns a set
+            org_name(rank() OVER ()::int) | org_name | window
+            sets()               | sets         | set_config
+            product(1)           | product      | it is an aggregate
+            soundex('a')         | soundex      | it belongs to the extension fuzzystrmatch
+            knows()              | knows        | the column public.orgs.secret
+            opens('a')           | opens        | public.vault
+            asks()               | asks         | public.vault
+            (TABLE asking)       | asking       | may show what is excluded
+            """)
+    void aFunctionThatCannotBeServedIsRefusedWithItsNameAndTheReason(String call, String name, String reason) {
+        assertThat(failure(live, "SELECT " + call)).startsWith("0A000").contains('"' + name + '"', reason);
+    }
+
+    @Test
+    void namesInAQuotedBodyFollowTheCallersSearchPathAndSettings() throws SQLException {
+        try (Connection theirs = postgres.connect("postgres");
+                Connection ours = cluster.mirror("live")) {
+            for (String setting : List.of(
+                    "search_path = auth, public",
+                    "search_path = public, pg_catalog",
+                    "request.jwt.claims = '{\"sub\": \"00000000-0000-0000-0000-000000000001\", \"role\": \"a\"}'",
+                    "request.jwt.claims = '{\"sub\": \"00000000-0000-0000-0000-000000000002\"}'")) {
+                update(theirs, "SET " + setting);
+                update(ours, "SET " + setting);
+                String query = "SELECT by_path(), own_path(), kind(1), upper('a'), auth.uid(), auth.jwt() ->> 'role'";
+                assertThat(ask(ours, query)).isEqualTo(ask(theirs, query)).isInstanceOf(Answer.Table.class);
+            }
+        }
+    }
+
+    @Test
+    void aFunctionChangesInTheCommitOfItsDdl() throws Exception {
+        change("""
+                CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0);
+                CREATE FUNCTION edition() RETURNS int RETURN 0""");
+        cluster.awaitPostgres();
+        try (var pool = Executors.newSingleThreadExecutor();
+                Connection writer = postgres.connect("postgres")) {
+            Future<?> writing = pool.submit(() -> {
+                for (int n = 1; n <= 100; n++) {
+                    update(
+                            writer,
+                            "UPDATE counter SET n = %d; CREATE OR REPLACE FUNCTION edition() RETURNS int RETURN %1$d; SELECT pg_sleep(0.02)"
+                                    .formatted(n));
+                }
+                return null;
+            });
+            Eventually.until("the last commit shows", () -> {
+                List<String> row = ((Answer.Table) ask(live, "SELECT sum(n), sum(id * edition()) FROM counter"))
+                        .rows()
+                        .getFirst();
+                assertThat(row.getLast()).isEqualTo(row.getFirst());
+                return row.getFirst().equals("100");
+            });
+            writing.get();
+        }
+    }
+
+    @Test
+    void boundNamesFollowRenamesAndQuotedOnesDoNot() throws SQLException {
+        change("""
+                CREATE SCHEMA s; CREATE TABLE s.a (id int PRIMARY KEY, x int, y int); INSERT INTO s.a VALUES (1, 10, 20);
+                CREATE FUNCTION s.one(id int) RETURNS int RETURN (SELECT x FROM s.a WHERE a.id = one.id);
+                CREATE FUNCTION s.two(id int) RETURNS int RETURN 2;
+                CREATE FUNCTION bound(n int = s.two(0)) RETURNS int RETURN s.one(1) + n;
+                CREATE FUNCTION quoted() RETURNS int LANGUAGE sql AS 'SELECT s.one(1)';
+                CREATE VIEW calling AS SELECT s.one(1), s.two(1)""");
+        for (String ddl : List.of(
+                "ALTER FUNCTION s.one RENAME TO three; ALTER FUNCTION s.two RENAME TO one; ALTER FUNCTION s.three RENAME TO two",
+                "ALTER TABLE s.a RENAME x TO z; ALTER TABLE s.a RENAME y TO x; ALTER TABLE s.a RENAME TO b",
+                "ALTER FUNCTION s.one STRICT")) {
+            change(ddl);
+            assertSame("SELECT bound(), quoted(), s.one(NULL), * FROM calling");
+        }
+        change("ALTER SCHEMA s RENAME TO t");
+        assertSame("SELECT bound(), t.one(1), t.two(1), * FROM calling");
+        assertThat(failure(live, "SELECT quoted()")).startsWith("0A000");
+        change("DROP SCHEMA t CASCADE");
+        assertThat(ask(live, "SELECT bound()")).isInstanceOf(Answer.Failure.class);
+    }
+
+    @Test
+    void aFunctionTakesOverFromABuiltInOneAndGivesWayAgainAtItsCommit() throws SQLException {
+        String query = "SELECT count(concat(name, code)) FROM orgs";
+        assertSame(query);
+        change("CREATE FUNCTION concat(text, varchar) RETURNS text RETURN $1 || $2");
+        assertSame(query);
+        change("DROP FUNCTION concat(text, varchar)");
+        assertSame(query);
+    }
+
+    @Test
+    void aFunctionFollowsItsTypes() throws SQLException {
+        change("""
+                CREATE TYPE size AS ENUM ('small', 'large'); CREATE TYPE duo AS (a int, b int);
+                CREATE FUNCTION bigger(s size) RETURNS bool RETURN s > 'small';
+                CREATE FUNCTION boxed() RETURNS duo LANGUAGE sql AS 'SELECT 1, 2'""");
+        for (String ddl : List.of(
+                "ALTER TYPE size ADD VALUE 'tiny' BEFORE 'small'",
+                "ALTER TYPE size RENAME VALUE 'small' TO 'x'; ALTER TYPE size RENAME VALUE 'large' TO 'small'",
+                "ALTER TYPE duo RENAME ATTRIBUTE a TO c",
+                "ALTER TYPE size RENAME TO bulk")) {
+            change(ddl);
+            assertSame("SELECT bigger('tiny'), bigger('small'), * FROM boxed()");
+        }
+    }
+
+    @Test
+    void aDefinerReadsAsItsOwnerAndOthersAsTheirCaller() throws SQLException {
+        change("""
+                CREATE ROLE keeper; CREATE ROLE viewer LOGIN; CREATE SCHEMA private; GRANT USAGE ON SCHEMA auth TO PUBLIC;
+                CREATE TABLE private.members (who uuid, org int, PRIMARY KEY (who, org));
+                INSERT INTO private.members VALUES ('%1$s', 1), ('%1$s', 3), ('%2$s', 2);
+                GRANT USAGE ON SCHEMA private TO keeper; GRANT SELECT ON private.members TO keeper;
+                CREATE TABLE notes AS SELECT id, org FROM trips; ALTER TABLE notes ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY;
+                CREATE FUNCTION my_orgs() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = private
+                  AS 'SELECT org FROM members WHERE who = auth.uid()';
+                CREATE FUNCTION private.is_member(o int) RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER SET search_path = ''
+                  AS 'SELECT EXISTS (SELECT 1 FROM private.members WHERE who = (SELECT auth.uid()) AND org = o + 1)';
+                CREATE FUNCTION whose() RETURNS text LANGUAGE sql SECURITY DEFINER AS $$ SELECT current_user || ' ' || session_user $$;
+                ALTER FUNCTION my_orgs OWNER TO keeper; ALTER FUNCTION private.is_member OWNER TO keeper; ALTER FUNCTION whose OWNER TO keeper;
+                CREATE POLICY mine ON notes USING (org IN (SELECT my_orgs()) OR private.is_member(org));
+                CREATE FUNCTION note_count() RETURNS bigint RETURN (SELECT count(*) FROM notes);
+                CREATE FUNCTION member_count() RETURNS bigint RETURN (SELECT count(*) FROM private.members);
+                CREATE FUNCTION all_notes() RETURNS bigint SECURITY DEFINER RETURN note_count();
+                CREATE FUNCTION reserved() RETURNS int RETURN 1; REVOKE EXECUTE ON FUNCTION reserved FROM PUBLIC;
+                CREATE VIEW counting AS SELECT note_count(); CREATE VIEW peeking AS SELECT member_count(); CREATE VIEW lending AS SELECT reserved();
+                GRANT SELECT ON notes, counting, peeking, lending TO viewer""".formatted(new UUID(0, 1), new UUID(0, 2)));
+        cluster.awaitPostgres();
+        try (Connection theirs = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%d/postgres?user=viewer".formatted(postgres.port()));
+                Connection ours = user("viewer", "--as-source")) {
+            for (int who : List.of(1, 2, 3, 1)) {
+                String claims = "SET request.jwt.claims = '{\"sub\": \"%s\"}'".formatted(new UUID(0, who));
+                update(theirs, claims);
+                update(ours, claims);
+                for (String query : List.of(
+                        "SELECT org, count(*) FROM notes GROUP BY 1 ORDER BY 1",
+                        "SELECT whose(), note_count(), all_notes(), * FROM counting",
+                        "SELECT * FROM my_orgs() o WHERE 1 / (o - 2 + %d) < 2 ORDER BY 1".formatted(who == 2 ? 1 : 0),
+                        "SELECT member_count()",
+                        "TABLE peeking",
+                        "SELECT reserved()",
+                        "TABLE lending",
+                        "SELECT private.is_member(1)")) {
+                    assertThat(outcome(ours, query))
+                            .as(() -> query + ": " + failure(ours, query))
+                            .isEqualTo(outcome(theirs, query));
+                }
+            }
+        }
+    }
+
+    @Test
+    void noFunctionReadsPastTheGrantsOfAUserOfTheMirror() throws SQLException {
+        change("""
+                CREATE FUNCTION lent_name(id int) RETURNS text SECURITY DEFINER RETURN org_name(id);
+                CREATE FUNCTION unshared() RETURNS int RETURN 1; REVOKE EXECUTE ON FUNCTION unshared FROM PUBLIC""");
+        cluster.awaitPostgres();
+        try (Connection ana = user("ana", "trips", "trip_report")) {
+            assertThat(rows(ana, "SELECT trip_count(1), spelt(1)")).containsExactly("12|2");
+            for (String query : List.of(
+                    "SELECT org_name(1)",
+                    "SELECT lent_name(1)",
+                    "TABLE trip_report",
+                    "SELECT paid_orgs()",
+                    "SELECT unshared()")) {
+                assertThat(failure(ana, query)).as(query).startsWith("42501");
+            }
+        }
+    }
+
+    private static Connection user(String name, String... options) throws SQLException {
+        URI url = URI.create(cluster.run("user add " + name, options)
+                .succeeded()
+                .out()
+                .lines()
+                .findFirst()
+                .orElseThrow()
+                .replaceFirst(".*?=", "")
+                .replace("'", ""));
+        String[] login = url.getUserInfo().split(":", 2);
+        return DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d/live".formatted(url.getHost(), url.getPort()), login[0], login[1]);
+    }
+
+    /** Later reads of {@link #live} include it. */
+    private static void change(String sql) throws SQLException {
+        update(source, sql);
+        update(
+                live,
+                "SET tidewater.min_position = "
+                        + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
+                                .getFirst());
+    }
+
+    private static void assertSame(String query) {
+        assertThat(ask(live, query)).as(query).isEqualTo(ask(source, query)).isInstanceOf(Answer.Table.class);
+    }
+
+    private static Answer ask(Connection connection, String query) {
+        return Answer.of(connection, Probe.of(query));
+    }
+
+    /** The rows, or the SQLSTATE. */
+    private static Object outcome(Connection connection, String query) {
+        Answer answer = ask(connection, query);
+        return answer instanceof Answer.Failure failure ? failure.sqlState() : answer;
+    }
+
+    private static String failure(Connection connection, String query) {
+        return ask(connection, query) instanceof Answer.Failure(String state, String message)
+                ? state + " " + message
+                : "an answer";
+    }
+}
