@@ -217,10 +217,10 @@ class MigrationTest extends OnEachVersion {
         rig.sql("""
                 CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1);
                 CREATE TABLE bag (id serial); INSERT INTO bag DEFAULT VALUES; ALTER TABLE bag ADD n int DEFAULT 1""");
+        rig.expectRepairs();
         rig.start();
         int bag = MirrorRig.table(rig.settled(), "bag").id();
         rig.sql("VACUUM FULL bag");
-        rig.caughtUp(); // DDL on its columns before capture has seen the new file could be hiding a rewrite.
         rig.sql(
                 "DROP SEQUENCE bag_id_seq CASCADE",
                 "SET LOCAL event_triggers = off; ALTER TABLE t ALTER c TYPE int USING c * 100");
@@ -231,7 +231,6 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "DDL on a column just after VACUUM FULL could hide a rewrite", failsWith = "is copied")
     void ddlStraightAfterVacuumFullCopiesNothing() {
         rig.sql("CREATE TABLE bag (id serial); INSERT INTO bag DEFAULT VALUES");
         rig.start();
@@ -258,6 +257,7 @@ class MigrationTest extends OnEachVersion {
                 "reloaded", "TRUNCATE #; INSERT INTO # VALUES (2, 2);" + rewrite + "ALTER TABLE # ADD d int",
                 "followed", define + rewrite);
         changes.keySet().forEach(name -> rig.sql(table.replace("#", name)));
+        rig.expectRepairs();
         rig.start();
         rig.settled();
         rig.stopCaptureButKeepItsDisk();
@@ -268,10 +268,11 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    void norDoesClusterAfterATruncate() {
+    void clusterAfterATruncateDoesNotHideAnUnseenRewrite() {
         assumeTrue(version >= 17, "Older versions lack the setting");
         rig.set("source.audit_interval", "1h");
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int, note text)");
+        rig.expectRepairs();
         rig.start();
         rig.settled();
         rig.stopCaptureButKeepItsDisk();
@@ -284,11 +285,11 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "VACUUM FULL removes the only trace of such a rewrite", failsWith = "1|100")
-    void norDoesAVacuumAfterThatTransaction() {
+    void vacuumFullDoesNotHideAnUnseenRewrite() {
         assumeTrue(version >= 17, "Older versions lack the setting");
         rig.set("source.audit_interval", "1h");
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
+        rig.expectRepairs();
         rig.start();
         rig.settled();
         rig.stopCaptureButKeepItsDisk();
@@ -332,13 +333,53 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "Without a table for large values, its rewrite passes for VACUUM FULL",
-            failsWith = "its old rows")
-    void andIsNotServedMeanwhile() {
+    void aPartitionWithoutLargeValuesThatWasUnloggedIsNotServedMeanwhile() {
         assertThat(readableAfter(UPDATE_WHILE_UNLOGGED, "t", "id int PRIMARY KEY, c int"))
                 .as("its old rows")
                 .isEmpty();
+    }
+
+    @Test
+    void laterStatementsDoNotHideThatAPartitionWasUnlogged() {
+        Map<String, String> types = Map.of("vacuumed", "int", "vacuumed_wide", "text", "altered", "int", "altered_wide", "text");
+        types.forEach((table, type) -> rig.sql("""
+                CREATE TABLE # (id int PRIMARY KEY, c %s) PARTITION BY LIST (id); CREATE TABLE #_1 PARTITION OF # DEFAULT;
+                INSERT INTO # VALUES (1, '1')""".formatted(type).replace("#", table)));
+        rig.set("source.audit_interval", "1h");
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        types.keySet().forEach(table -> rig.unannounced(UPDATE_WHILE_UNLOGGED.replace("#", table)));
+        rig.tick();
+        long end = rig.endOfLog();
+        rig.sql("VACUUM FULL vacuumed_1, vacuumed_wide_1", "ALTER TABLE altered ADD n int; ALTER TABLE altered_wide ADD n int");
+        rig.startCapture();
+        rig.assertMirrored();
+
+        assertThat(readableAt(end)).isEmpty();
+    }
+
+    @Test
+    void aTableIsComparedAfterVacuumFullAndServedMeanwhile() {
+        rig.set("source.audit_interval", "1h");
+        rig.sql("""
+                CREATE TABLE plain AS SELECT 1 AS id; CREATE TABLE parted (id int, c text) PARTITION BY LIST (id);
+                CREATE TABLE part PARTITION OF parted DEFAULT; CREATE TABLE damaged AS TABLE plain""");
+        rig.expectRepairs();
+        rig.start();
+        Snapshot before = rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unpublished("INSERT INTO damaged VALUES (2)");
+        rig.sql("VACUUM FULL plain, parted, damaged");
+        long end = rig.endOfLog();
+        rig.startCapture();
+        Eventually.until("the row is there", () -> rig.contents().get("damaged").size() == 2);
+
+        assertThat(readableAt(end)).contains("plain", "parted");
+        assertThat(rig.assertMirrored().tables())
+                .extracting(TableSchema::id)
+                .contains(MirrorRig.table(before, "plain").id(), MirrorRig.table(before, "parted").id());
     }
 
     @Test

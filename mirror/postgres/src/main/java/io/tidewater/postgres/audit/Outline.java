@@ -26,9 +26,6 @@ import java.util.stream.Stream;
  * A table as {@code outline} in {@code outline.sql} gives it.
  *
  * @param key the primary key, even if the mirror cannot use it
- * @param makers by leaf, the transaction that made its file, or a later one
- * @param rebuilt the leaves whose files look like the work of {@code SET LOGGED}
- * @param doubtful those whose files do not plainly come from a {@code TRUNCATE}
  * @param obstacle why it cannot be mirrored now
  * @param obstacleWriters the transactions that made it or its partitions other than ordinary tables
  * @param attached whether it is a partition now
@@ -44,9 +41,6 @@ record Outline(
         LogTies ties,
         List<Integer> key,
         Map<Long, Long> files,
-        Map<Long, Long> makers,
-        Set<Long> rebuilt,
-        Set<Long> doubtful,
         Optional<String> obstacle,
         Set<Long> obstacleWriters,
         boolean attached,
@@ -139,31 +133,11 @@ record Outline(
                 : Optional.of("its partitions");
     }
 
-    /** Whether these transactions made the files of those leaves, and last defined those columns. */
-    boolean isWorkOf(Set<Long> writers, Set<Long> leaves, Set<Integer> columnNumbers) {
-        return !attached // That writes the rows which show the makers.
-                && leaves.stream().map(makers::get).allMatch(maker -> maker != null && writers.contains(maker))
-                && columnNumbers.stream()
-                        .map(columnWriters::get)
-                        .allMatch(ids -> ids != null && writers.contains(ids.getLast()));
-    }
-
-    /** The numbers of the known columns that the makers of these leaves' files defined. A second write leaves a stamp as it is. */
-    Set<Integer> definedByMakersOf(Set<Long> leaves, SourceTable known) {
-        Set<Long> transactions = leaves.stream().map(makers::get).collect(Collectors.toSet());
+    /** Whether the definition of a known column has been written since. */
+    boolean redefines(SourceTable known) {
         return known.columns().stream()
-                .filter(column -> transactions.contains(column.stamp()))
-                .map(SourceColumn::number)
-                .collect(Collectors.toSet());
-    }
-
-    /** The numbers of the known columns whose definitions have been written since. */
-    Set<Integer> redefined(SourceTable known) {
-        return known.columns().stream()
-                .filter(column -> Optional.ofNullable(columns.get(column.number()))
+                .anyMatch(column -> Optional.ofNullable(columns.get(column.number()))
                         .filter(now -> now.stamp() == column.stamp())
-                        .isEmpty())
-                .map(SourceColumn::number)
-                .collect(Collectors.toSet());
+                        .isEmpty());
     }
 }

@@ -1,5 +1,11 @@
 package io.tidewater.postgres.audit;
 
+import io.tidewater.postgres.read.TableChanged;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Refill;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Map;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
@@ -32,9 +38,10 @@ final class Recheck implements AutoCloseable {
 
     private static final Duration CAPTURE_PATIENCE = Duration.ofMinutes(1);
     private static final Duration PAUSE = Duration.ofSeconds(1);
-    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMinutes(1);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
 
-    private record Verdict(MirroredTable table, boolean same) {}
+    /** @param files by leaf, those that were read */
+    private record Verdict(MirroredTable table, boolean same, Map<Long, Long> files) {}
 
     private final Environment environment;
     private final ClusterConfig config;
@@ -46,7 +53,8 @@ final class Recheck implements AutoCloseable {
             Thread.ofPlatform().daemon().name("postgres-recheck").factory());
 
     private @Nullable CompletableFuture<List<Verdict>> round;
-    private long doubtsBeforeRound;
+    private long statusRevision;
+    private volatile List<String> status = List.of();
     private volatile long dueNanos;
 
     Recheck(
@@ -77,11 +85,26 @@ final class Recheck implements AutoCloseable {
             List<MirroredTable> tables = new ArrayList<>(catalog.unproven());
             tables.removeIf(table -> catalog.unfinished().containsKey(table.id()));
             Collections.shuffle(tables); // So that one which always fails keeps no other waiting.
+            tables.sort(Comparator.comparing(table -> table.unverified().isEmpty()));
             if (!tables.isEmpty()) {
-                doubtsBeforeRound = catalog.doubts();
                 round = CompletableFuture.supplyAsync(() -> compare(tables), thread);
+                var _ = round.thenRun(requests::tick);
             }
         }
+        if (statusRevision == catalog.revision()) {
+            return;
+        }
+        statusRevision = catalog.revision();
+        status = catalog.unproven().stream()
+                .filter(table -> !table.unverified().isEmpty())
+                .map(table -> "%s has a new file, as after VACUUM FULL. Reads of it fail until it has been compared with the source."
+                        .formatted(table.source()))
+                .toList();
+    }
+
+    /** A sentence on each table that is not served meanwhile. Any thread may ask. */
+    List<String> status() {
+        return status;
     }
 
     @SuppressWarnings("ReferenceEquality") // A table that was changed and changed back is equal, but another object.
@@ -92,7 +115,7 @@ final class Recheck implements AutoCloseable {
         }
         if (!verdict.same()) {
             onDifference.accept(table);
-        } else if (catalog.doubts() == doubtsBeforeRound) {
+        } else if (!catalog.files().wereReplaced(table.source().leaves(), verdict.files())) {
             catalog.markProven(table);
         }
     }
@@ -104,16 +127,10 @@ final class Recheck implements AutoCloseable {
             try (SourceDigests source = SourceDigests.take(config, links)) {
                 long start = environment.nanoTime();
                 requests.tick();
-                Snapshot snapshot = reader.at(new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
+                Snapshot snapshot = reader.withPartialCopiesAt(new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
                         .orElseThrow(() -> new IllegalStateException("Capture is too far behind"));
                 for (MirroredTable table : tables) {
-                    if (snapshot.tables().contains(table.schema())) {
-                        boolean same = reader.digest(snapshot, table.schema()).equals(source.digest(table));
-                        if (!same) {
-                            source.requireUnchanged(table.schema());
-                        }
-                        verdicts.add(new Verdict(table, same));
-                    }
+                    compare(table, source, reader, snapshot).ifPresent(verdicts::add);
                     if (environment.nanoTime() - start > SNAPSHOT_LIFE.toNanos()) {
                         break;
                     }
@@ -126,6 +143,24 @@ final class Recheck implements AutoCloseable {
             dueNanos = environment.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
         }
         return verdicts;
+    }
+
+    /** Empty if DDL has come in between. */
+    private static Optional<Verdict> compare(
+            MirroredTable table, SourceDigests source, ExactReader reader, Snapshot snapshot) {
+        TableSchema schema = Refill.ignoredIn(table.schema());
+        if (!snapshot.tables().contains(schema)) {
+            return Optional.empty();
+        }
+        try {
+            boolean same = reader.digest(snapshot, schema).equals(source.digest(table));
+            if (!same) {
+                source.requireUnchanged(schema);
+            }
+            return Optional.of(new Verdict(table, same, source.files(table.source())));
+        } catch (TableChanged _) {
+            return Optional.empty();
+        }
     }
 
     @Override

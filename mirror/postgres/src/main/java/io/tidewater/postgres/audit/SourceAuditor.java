@@ -1,5 +1,6 @@
 package io.tidewater.postgres.audit;
 
+import io.tidewater.table.schema.Refill;
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -124,7 +125,7 @@ public final class SourceAuditor implements AutoCloseable {
     public void excludeUnseenDdl(long endOfCommit) {
         commitInHand = endOfCommit;
         unseenDdl.beforeCommit(endOfCommit);
-
+        catalog.unexplainedFiles().endTransaction();
         hasLooked = true;
     }
 
@@ -201,7 +202,7 @@ public final class SourceAuditor implements AutoCloseable {
             List<Finding> findings = catalogCheck.next(connected.link(), known);
             work = environment.nanoTime() - start;
             if (findings.stream().allMatch(it -> it.damage().isEmpty()) && environment.nanoTime() - rowsDueNanos >= 0) {
-                known.values().removeIf(table -> tables.isPending(table) || table.isPartial());
+                known.values().removeIf(table -> tables.isPending(table) || Refill.isAwaitedIn(table.schema()) || table.isPartial());
                 findings = Stream.concat(findings.stream(), compareRows(connected, known, position).stream())
                         .toList();
             }
@@ -253,9 +254,9 @@ public final class SourceAuditor implements AutoCloseable {
         }
     }
 
-    /** A sentence on each table that cannot be compared. Any thread may ask this and the counts. */
+    /** A sentence on each table that awaits its comparison or cannot be compared. Any thread may ask this and the counts. */
     public List<String> status() {
-        return misses.sentences();
+        return Stream.concat(recheck.status().stream(), misses.sentences().stream()).toList();
     }
 
     public long comparedRows() {

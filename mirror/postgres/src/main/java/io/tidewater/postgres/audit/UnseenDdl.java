@@ -1,5 +1,6 @@
 package io.tidewater.postgres.audit;
 
+import io.tidewater.postgres.schema.UnexplainedFiles;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class UnseenDdl {
     private static final Duration LEAST_REST = Duration.ofMillis(20);
     private static final int REST_PER_WORK = 5;
-    private static final String REWRITTEN = "DDL that fired no event trigger may have changed its values";
 
     /** See {@code versions} in {@code outline.sql}. */
     static final long SPELLINGS = 0;
@@ -173,32 +173,33 @@ final class UnseenDdl {
                                 (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit))
                         .ifPresentOrElse(
                                 damage -> onDamage.accept(table.get(), damage),
-                                () -> suspectRewrite(table.get(), now, writers, endOfCommit));
+                                () -> suspectRewrite(table.get(), now, endOfCommit));
             }
         }
     }
 
-    /** A file never comes back. So if DDL that is on its way still found the known ones, nothing was rewritten before it. */
-    private void suspectRewrite(MirroredTable table, Outline now, Supplier<Set<Long>> writers, long endOfCommit) {
-        Map<Long, Long> replaced = catalog.files().replaced(table.source().leaves(), now.files());
-        Set<Integer> twiceDefined = now.definedByMakersOf(replaced.keySet(), table.source());
-        Set<Integer> columns = Sets.union(now.redefined(table.source()), twiceDefined);
-        if (replaced.isEmpty() || columns.isEmpty() || receipts.awaitedDdlFound(replaced.values(), endOfCommit)) {
+    /** If DDL that is on its way still found a leaf's file or its table for large values, nothing was rewritten before it. */
+    private void suspectRewrite(MirroredTable table, Outline now, long endOfCommit) {
+        SourceTable known = table.source();
+        Map<Long, Long> replaced = catalog.files().replaced(known.leaves(), now.files());
+        Set<Long> suspect = UnexplainedFiles.suspects(replaced.keySet(), known, now.ties(), now.redefines(known));
+        if (suspect.isEmpty()) {
             return;
         }
-        // A TRUNCATE does not say which file it found, so one in the same transaction as that DDL is trusted.
-        if (!twiceDefined.isEmpty()
-                || !now.isWorkOf(writers.get(), replaced.keySet(), columns)
-                || receipts.awaitedDdlRewrote(replaced.keySet(), endOfCommit)) {
-            catalog.refill(table, columns, REWRITTEN);
-        }
+        Map<Long, Long> toasts = known.ties().toasts();
+        Set<Long> found = receipts.foundByAwaitedDdl(
+                Stream.concat(replaced.values().stream(), toasts.values().stream()).toList(), endOfCommit);
+        Set<Long> unexplained = suspect.stream()
+                .filter(leaf -> !found.contains(replaced.get(leaf)) && !found.contains(toasts.getOrDefault(leaf, 0L)))
+                .collect(Collectors.toSet());
+        catalog.unexplainedFiles().found(table, unexplained, known, now.ties(), now.redefines(known));
     }
 
     private Optional<MirroredTable> known(long oid) {
         return catalog.find(oid).filter(table -> table.source().oid() == oid);
     }
 
-    /** Nothing is read for a table until its description has come, and that starts a refill over. */
+    /** Nothing is read for a table until its description has come. */
     private void compare(MirroredTable table, @Nullable Outline now) {
         SourceTable known = table.source();
         if (now == null || now.attached()) {
@@ -212,28 +213,19 @@ final class UnseenDdl {
             return;
         }
         Optional<String> damage = now.damage(known);
-        Set<Long> replaced =
-                catalog.files().replaced(known.leaves(), now.files()).keySet();
-        Set<Integer> redefined = Sets.union(now.redefined(known), now.definedByMakersOf(replaced, known));
-        if (damage.isPresent() || !redefined.isEmpty() || now.namesake().isEmpty()) {
+        if (damage.isPresent()
+                || now.redefines(known)
+                || now.namesake().isEmpty()
+                || !now.ties().toasts().equals(known.ties().toasts())) {
             requests.announce(known.oid());
         }
         if (damage.isPresent()) {
             onDamage.accept(table, damage.get());
             return;
         }
-        if (!known.partitions().isEmpty() && !Collections.disjoint(replaced, now.rebuilt())) {
-            catalog.noteFiles(now.files());
-            catalog.copyAgain(table, "a partition has a new file, and may have been unlogged for a while");
-            return;
-        }
-        if (!Collections.disjoint(replaced, now.doubtful())) {
-            catalog.doubtPartitions(table);
-        }
-        if (redefined.isEmpty()) {
-            catalog.noteFiles(now.files());
-        } else if (!replaced.isEmpty()) {
-            catalog.refill(table, redefined, REWRITTEN);
-        }
+        Set<Long> replaced =
+                catalog.files().replaced(known.leaves(), now.files()).keySet();
+        catalog.noteFiles(now.files());
+        catalog.unexplainedFiles().found(table, replaced, known, now.ties(), now.redefines(known));
     }
 }

@@ -194,6 +194,11 @@ public final class SourceDigests implements AutoCloseable {
         return parts.stream().map(PageSweep::resultOf);
     }
 
+    /** By leaf, its file at the snapshot. */
+    public Map<Long, Long> files(SourceTable table) {
+        return Leaf.of(link, table.leaves()).stream().collect(Collectors.toMap(Leaf::oid, Leaf::file));
+    }
+
     /** Of one table, over one further connection. Once the snapshot's own is closed, it fails at the next piece. */
     public RowDigest digest(MirroredTable table) {
         try (var readers = new CopyReaders(database, 1)) {

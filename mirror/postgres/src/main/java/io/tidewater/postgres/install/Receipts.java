@@ -125,18 +125,11 @@ public final class Receipts implements AutoCloseable {
         return latestEnds.getOrDefault(place, 0L) > streamedThrough;
     }
 
-    /** Whether the DDL at those places still found each of these files in its table. */
-    public boolean awaitedDdlFound(Collection<Long> files, long streamedThrough) {
+    /** Those of these files and tables for large values that the DDL at those places still found. */
+    public Set<Long> foundByAwaitedDdl(Collection<Long> files, long streamedThrough) {
         return awaitedAmong("""
                 SELECT place - '0/0', file FROM @mirror@.receipts, unnest(files) file
-                WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", files, streamedThrough).containsAll(files);
-    }
-
-    /** Whether it rewrote any of these leaves, other than just after its own transaction had given that a new file. */
-    public boolean awaitedDdlRewrote(Collection<Long> leaves, long streamedThrough) {
-        return !awaitedAmong("""
-                SELECT place - '0/0', relation FROM @mirror@.receipts
-                WHERE 0 = ANY (files) AND relation = ANY (?::bigint[])""", leaves, streamedThrough).isEmpty();
+                WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", files, streamedThrough);
     }
 
     /** Whether it wrote each of these columns of a table, by number, or for relation 0 each of these labels. */

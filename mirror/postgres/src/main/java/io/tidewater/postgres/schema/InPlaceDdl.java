@@ -39,9 +39,6 @@ public final class InPlaceDdl {
     private final Set<Long> writtenLeaves = new HashSet<>();
     private final Set<Long> emptiedLeaves = new HashSet<>();
 
-    /** Unlike the emptied ones, with those whose truncation went ahead of the commit. */
-    private final Set<Long> truncatedLeaves = new HashSet<>();
-
     private long lastWritten;
 
     /** One statement drops many, and their table may be among them. */
@@ -114,7 +111,6 @@ public final class InPlaceDdl {
         asFound.clear();
         writtenLeaves.clear();
         emptiedLeaves.clear();
-        truncatedLeaves.clear();
         lastWritten = 0;
         return overlapped;
     }
@@ -169,7 +165,7 @@ public final class InPlaceDdl {
             alter(known(notice).orElseThrow(), now, notice);
             return;
         }
-        catalog.describe(notice, Set.of(), Set.of(), Set.of());
+        catalog.describe(notice, Set.of(), Set.of());
         catalog.noteFiles(notice.files());
         if (found != null && now == null) {
             recomputed.remove(notice.oid());
@@ -188,18 +184,18 @@ public final class InPlaceDdl {
         Set<Long> moved = new HashSet<>();
         attached.forEach(table -> moved.addAll(table.source().leaves()));
         boolean usurps = !now.hasNameOf(before.source()) && catalog.isUsedName(now);
-        Set<Long> explained = Sets.difference(truncatedLeaves, notice.rebuilt());
-        boolean rewrittenUnseen = catalog.files()
-                .wereReplaced(Sets.difference(Set.copyOf(before.source().leaves()), explained), notice.files());
-        Set<Integer> suspect = now.columns().stream()
-                .filter(column -> rewrittenUnseen && mayBeRedefined(column, before, notice))
-                .map(SourceColumn::number)
-                .collect(Collectors.toSet());
+        Set<Long> replaced =
+                catalog.files().replaced(before.source().leaves(), notice.files()).keySet();
         Optional<SchemaPlan.Keep> kept = catalog.describe(
-                notice, moved, Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of()), suspect);
+                notice, moved, Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of()));
         writtenLeaves.addAll(moved);
-        kept.filter(_ -> rewrittenUnseen).ifPresent(plan -> catalog.doubtPartitions(plan.table()));
         kept.ifPresent(plan -> mendValues(before, plan, notice));
+        boolean emptied = catalog.unexplainedFiles().wereTruncated(replaced)
+                && notice.emptyLeaves().containsAll(replaced);
+        known(notice)
+                .filter(table -> table.id() == before.id() && !emptied)
+                .ifPresent(table -> catalog.unexplainedFiles()
+                        .found(table, replaced, before.source(), now.ties(), now.columns().stream().anyMatch(before.source()::isOlderThan)));
         catalog.noteFiles(notice.files());
         for (MirroredTable from : attached) {
             known(notice)
@@ -237,14 +233,6 @@ public final class InPlaceDdl {
         known(notice)
                 .filter(table -> table.id() == before.id() && !plan.unchecked().isEmpty())
                 .ifPresent(table -> catalog.check(table, plan.unchecked()));
-    }
-
-    /** A transaction that writes a column's definition twice gives it one stamp, which is the low half of its id. */
-    private boolean mayBeRedefined(SourceColumn column, MirroredTable before, Notice.Described notice) {
-        return asFound.getOrDefault(before.id(), before).source().isOlderThan(column)
-                || notice.origin()
-                        .filter(origin -> (int) origin.writer() == (int) column.stamp())
-                        .isPresent();
     }
 
     private boolean relabel(MirroredTable before, MirroredTable table, Set<SourceColumn> columns) {
@@ -354,7 +342,7 @@ public final class InPlaceDdl {
 
     /** That explains their new files. */
     public void noteTruncation(Set<Long> leaves) {
-        truncatedLeaves.addAll(leaves);
+        catalog.unexplainedFiles().truncated(leaves);
     }
 
     public void emptied(Collection<Long> leaves) {

@@ -6,11 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/**
- * By table or partition, the file in which PostgreSQL had the rows that the mirror has. DDL cannot give a column other
- * values without writing both another file and the column's definition, and no later statement brings either back.
- * {@code TRUNCATE} and {@code VACUUM FULL} write only the file.
- */
+/** By table or partition, the file in which PostgreSQL had the rows that the mirror has. No statement brings one back. */
 public final class LeafFiles {
     private final Map<Long, Long> files;
 

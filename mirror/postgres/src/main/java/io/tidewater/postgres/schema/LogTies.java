@@ -1,5 +1,6 @@
 package io.tidewater.postgres.schema;
 
+import java.util.Objects;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Set;
@@ -10,9 +11,22 @@ import java.util.Set;
  *
  * @param published by table or partition, its entry in the publication; zero for a table without one
  * @param attached by partition, the transaction that attached it
+ * @param toasts by leaf, its table for large values, if it has one; see {@link UnexplainedFiles}
  */
-public record LogTies(Map<Long, Long> published, Map<Long, Long> attached) {
-    static final LogTies UNKNOWN = new LogTies(Map.of(), Map.of());
+public record LogTies(Map<Long, Long> published, Map<Long, Long> attached, Map<Long, Long> toasts) {
+    static final LogTies UNKNOWN = new LogTies(Map.of(), Map.of(), Map.of());
+
+    public LogTies {
+        toasts = Objects.requireNonNullElse(toasts, Map.of());
+    }
+
+    boolean hasToast(long leaf) {
+        return toasts.containsKey(leaf);
+    }
+
+    boolean keepsToast(long leaf, LogTies earlier) {
+        return hasToast(leaf) && Objects.equals(toasts.get(leaf), earlier.toasts.get(leaf));
+    }
 
     /** Whether all that both have are the same. A first entry loses nothing: what it newly publishes awaits its copy. */
     public boolean continues(LogTies earlier) {
@@ -27,6 +41,7 @@ public record LogTies(Map<Long, Long> published, Map<Long, Long> attached) {
     LogTies without(Set<Long> gone) {
         return new LogTies(
                 Map.copyOf(Maps.filterKeys(published, oid -> !gone.contains(oid))),
-                Map.copyOf(Maps.filterKeys(attached, oid -> !gone.contains(oid))));
+                Map.copyOf(Maps.filterKeys(attached, oid -> !gone.contains(oid))),
+ Map.copyOf(Maps.filterKeys(toasts, oid -> !gone.contains(oid))));
     }
 }

@@ -120,6 +120,7 @@ public final class MirrorCatalog {
     private final Authorship authorship;
     private final TableStates states;
     private final Set<Integer> unproven = new HashSet<>();
+    private final UnexplainedFiles unexplainedFiles = new UnexplainedFiles(this);
 
     /** The ids under which open transactions have passed on rows of the tables that they create. */
     private final Map<SourceTable, Integer> reservedIds = new HashMap<>();
@@ -134,7 +135,6 @@ public final class MirrorCatalog {
 
     private Sightings sightings;
     private long revision;
-    private long doubts;
 
     public MirrorCatalog(Environment environment, Stored stored, MirrorWriter mirrorWriter) {
         this.states = new TableStates(environment);
@@ -300,23 +300,32 @@ public final class MirrorCatalog {
                         .toList();
     }
 
-    /** A leaf has a new file for no known reason. If it is a partition, it may have been unlogged for a while. */
-    public void doubtPartitions(MirroredTable table) {
-        if (!table.source().partitions().isEmpty() && !isCopying(table)) {
+    public boolean isUnproven(MirroredTable table) {
+        return unproven.contains(table.id());
+    }
+
+    public UnexplainedFiles unexplainedFiles() {
+        return unexplainedFiles;
+    }
+
+    /** Has the table compared in full. Until then, reads that could meet a row of these leaves fail. */
+    void doubt(MirroredTable table, Set<Long> leaves) {
+        if (!isCopying(table)) {
             unproven.add(table.id());
-            doubts++;
-            revision++;
+            redefine(table, table.withUnverified(Sets.union(table.unverified(), leaves)));
+        } else if (!leaves.isEmpty()) {
+            copyAgain(table, "it has a new file, and its rows may have changed");
         }
     }
 
-    /** Rises with each new doubt, which a comparison that is under way cannot settle. */
-    public long doubts() {
-        return doubts;
+    void open(MirroredTable table, Set<Long> leaves) {
+        redefine(table, table.withUnverified(Sets.difference(table.unverified(), leaves)));
     }
 
     public void markProven(MirroredTable table) {
         unproven.remove(table.id());
-        revision++;
+        unexplainedFiles.forget(table);
+        open(table, table.unverified());
     }
 
     public void markCopied(MirroredTable table) {
@@ -377,7 +386,7 @@ public final class MirrorCatalog {
      */
     @CanIgnoreReturnValue
     Optional<SchemaPlan.Keep> describe(
-            Notice.Described notice, Set<Long> moved, Set<String> recomputed, Set<Integer> suspect) {
+            Notice.Described notice, Set<Long> moved, Set<String> recomputed) {
         MirroredTable known = byOid.get(notice.oid());
         SourceTable now = notice.table().orElse(null);
         if (now == null) {
@@ -393,7 +402,7 @@ public final class MirrorCatalog {
             return Optional.empty();
         }
         var circumstances = new SchemaPlanner.Circumstances(
-                isClosed(known), mirrorWriter.indexesRows(known), moved, recomputed, suspect);
+                isClosed(known), mirrorWriter.indexesRows(known), moved, recomputed);
         switch (SchemaPlanner.plan(known, notice, circumstances, SourceZones.of(database))) {
             case SchemaPlan.Replace(String cause) -> {
                 var earlier = new Successions.Earlier(
@@ -597,6 +606,7 @@ public final class MirrorCatalog {
         remove(table);
         formerNames.add(table.source());
         unproven.remove(table.id());
+        unexplainedFiles.forget(table);
         mirrorWriter.drop(table);
     }
 

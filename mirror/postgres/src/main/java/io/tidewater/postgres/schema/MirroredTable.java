@@ -1,5 +1,6 @@
 package io.tidewater.postgres.schema;
 
+import java.util.stream.Collectors;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.filter.Gap;
@@ -32,6 +33,9 @@ public record MirroredTable(
         Set<Integer> textColumns,
         EnumLabels labels,
         List<Set<Long>> lacking) {
+    /** The topic of the attributes that name the {@link #unverified} leaves. */
+    private static final String UNVERIFIED = "unverified";
+
     public MirroredTable {
         labels = Objects.requireNonNullElse(labels, EnumLabels.NONE);
         lacking = Objects.requireNonNullElse(lacking, List.of());
@@ -80,6 +84,18 @@ public record MirroredTable(
 
     MirroredTable withDoubts(GeneratedDoubts doubts) {
         return with(source, schema.sourceColumns(), labels, lacking, doubts);
+    }
+
+    /** The leaves whose rows are not served until they have been compared with the source's. */
+    public Set<Long> unverified() {
+        return schema.attributes().topic(UNVERIFIED).values().keySet().stream()
+                .map(Long::valueOf)
+                .filter(source.leaves()::contains)
+                .collect(Collectors.toSet());
+    }
+
+    MirroredTable withUnverified(Set<Long> leaves) {
+        return with(source, schema.sourceColumns(), labels, lacking, doubts(), leaves);
     }
 
     /** Whether its rows can be found again by their key once these columns have other values. */
@@ -155,13 +171,23 @@ public record MirroredTable(
             EnumLabels nowLabels,
             List<Set<Long>> nowLacking,
             GeneratedDoubts doubts) {
+        return with(now, columns, nowLabels, nowLacking, doubts, unverified());
+    }
+
+    private MirroredTable with(
+            SourceTable now,
+            List<Column> columns,
+            EnumLabels nowLabels,
+            List<Set<Long>> nowLacking,
+            GeneratedDoubts doubts,
+            Set<Long> unverified) {
         var draft = new MirroredTable(
                 now, schema(id(), 0, now, columns, now.attributes()), false, textColumns, nowLabels, List.of());
         Attributes attributes = Gap.listedIn(
                 doubts.listedIn(now.attributes())
+.withTopic(UNVERIFIED, Attributes.of(unverified.stream().collect(Collectors.toMap(String::valueOf, _ -> "true"))))
                         .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
-                nowLacking.stream()
-                        .flatMap(Set::stream)
+Stream.concat(nowLacking.stream().flatMap(Set::stream), unverified.stream())
                         .sorted()
                         .map(leaf -> PartitionFilter.gapOf(draft, leaf))
                         .toList());

@@ -42,11 +42,10 @@ public sealed interface Notice {
      * @param emptyLeaves those known to hold no rows here
      * @param locked for a partitioned table, the relations that no other transaction can attach or detach meanwhile
      * @param files see {@link LeafFiles}; none up to version 0.3.0
-     * @param rebuilt the leaves that this transaction has locked, and whose files do not plainly come from a {@code TRUNCATE}
      * @param origin absent up to version 0.3.0
      * @param zones by column name, the time zone by which the DDL has cast it, where that is known
      */
-    @JsonIgnoreProperties("rewritten_earlier")
+    @JsonIgnoreProperties({"rewritten_earlier", "rebuilt"})
     record Described(
             long oid,
             Optional<SourceTable> table,
@@ -54,7 +53,6 @@ public sealed interface Notice {
             Set<Long> emptyLeaves,
             Set<Long> locked,
             Map<Long, Long> files,
-            Set<Long> rebuilt,
             Optional<Origin> origin,
             Map<String, String> zones)
             implements Notice {
@@ -62,7 +60,6 @@ public sealed interface Notice {
             zones = Objects.requireNonNullElse(zones, Map.of());
             locked = Objects.requireNonNullElse(locked, Set.of());
             files = Objects.requireNonNullElse(files, Map.of());
-            rebuilt = Objects.requireNonNullElse(rebuilt, Set.of());
         }
 
         /** One that capture has worked out. */
@@ -73,7 +70,7 @@ public sealed interface Notice {
                 Set<Long> emptyLeaves,
                 Set<Long> locked,
                 Map<Long, Long> files) {
-            this(oid, table, defaults, emptyLeaves, locked, files, Set.of(), Optional.empty(), Map.of());
+            this(oid, table, defaults, emptyLeaves, locked, files, Optional.empty(), Map.of());
         }
 
         @Nullable
@@ -85,7 +82,7 @@ public sealed interface Notice {
         }
 
         public Described of(SourceTable other) {
-            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, rebuilt, origin, zones);
+            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, origin, zones);
         }
     }
 

@@ -65,7 +65,6 @@ final class Overlaps {
                 empty,
                 notice.locked(),
                 notice.files(),
-                notice.rebuilt(),
                 notice.origin(),
                 notice.zones());
     }

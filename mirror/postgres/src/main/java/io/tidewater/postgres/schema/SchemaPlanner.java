@@ -39,11 +39,10 @@ final class SchemaPlanner {
      * @param indexed whether they are indexed by their content
      * @param moved the new leaves whose rows come from another table of the mirror
      * @param recomputed the names of the columns that a rewrite has computed
-     * @param suspect the numbers of those that a rewrite may have computed unseen
      */
     record Circumstances(
-            boolean closed, boolean indexed, Set<Long> moved, Set<String> recomputed, Set<Integer> suspect) {
-        static final Circumstances PLAIN = new Circumstances(false, false, Set.of(), Set.of(), Set.of());
+            boolean closed, boolean indexed, Set<Long> moved, Set<String> recomputed) {
+        static final Circumstances PLAIN = new Circumstances(false, false, Set.of(), Set.of());
     }
 
     /** As it was, except for the columns that no longer need to be text. */
@@ -95,8 +94,7 @@ final class SchemaPlanner {
                 kept,
                 now.columns().stream()
                         .filter(it -> !isEmpty
-                                && (circumstances.recomputed().contains(it.name())
-                                        || circumstances.suspect().contains(it.number())))
+                                && circumstances.recomputed().contains(it.name()))
                         .collect(Collectors.toSet()),
                 known.labels().affected(before, now),
                 isEmpty ? Set.of() : StoredGenerations.doubtedAfter(before, now, circumstances.recomputed()));

@@ -96,11 +96,6 @@ BEGIN
     'defaults', (SELECT coalesce(json_object_agg(attname, array_to_string(attmissingval, '')), '{}')
       FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
     'files', @mirror@.files(leaves),
-    'rebuilt', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT relation FROM pg_locks
-      WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND relation = ANY (leaves)))
-      AND (@mirror@.looks_rebuilt(c.*) IS NOT FALSE
-        -- CLUSTER keeps the table for large values, but makes two types before its file, which TRUNCATE does not.
-        OR (SELECT @mirror@.oids_between(c.relfilenode, t.relfilenode) BETWEEN 3 AND 2147483647 FROM pg_class t WHERE t.oid = c.reltoastrelid))),
     'locked', CASE WHEN leaves <> ARRAY[root] THEN ARRAY(SELECT DISTINCT relation::bigint FROM pg_locks
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')) END,
     -- Only under an exclusive lock is a table sure to be still empty at the commit.

@@ -4,15 +4,16 @@ CREATE OR REPLACE FUNCTION @mirror@.is_spelled (type oid) RETURNS boolean LANGUA
   SELECT type >= 16384
 $$;
 
--- The transaction that last wrote a column's definition. A change of type writes its default too, and VACUUM FULL does not.
+-- The transaction that last wrote a column's definition, and in the high half its command. A change of type writes its
+-- default too, and VACUUM FULL does not.
 CREATE OR REPLACE FUNCTION @mirror@.stamp (relation oid, number smallint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN coalesce((SELECT xmin FROM pg_attrdef WHERE adrelid = relation AND adnum = number LIMIT 1),
-  (SELECT xmin FROM pg_attribute WHERE attrelid = relation AND attnum = number LIMIT 1))::text::bigint;
+BEGIN RETURN coalesce((SELECT xmin::text::bigint | (cmin::text::bigint << 32) FROM pg_attrdef WHERE adrelid = relation AND adnum = number LIMIT 1),
+  (SELECT xmin::text::bigint | (cmin::text::bigint << 32) FROM pg_attribute WHERE attrelid = relation AND attnum = number LIMIT 1));
 END $$;
 
 -- Changes with the definitions of the generated columns. It is zero without any.
 CREATE OR REPLACE FUNCTION @mirror@.generation_stamp (root oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN (SELECT coalesce(sum(@mirror@.stamp(root, attnum)), 0) FROM pg_attribute
+BEGIN RETURN (SELECT coalesce(sum(@mirror@.stamp(root, attnum) & 4294967295), 0) FROM pg_attribute
   WHERE attrelid = root AND attgenerated <> '' AND NOT attisdropped AND attnum NOT IN (SELECT attnum FROM @mirror@.sent_columns(root)));
 END $$;
 
@@ -29,7 +30,8 @@ BEGIN RETURN (
     'published', jsonb_build_object(root, 0) || (SELECT coalesce(jsonb_object_agg(prrelid, oid::bigint), '{}')
       FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (parts)),
     'attached', (SELECT coalesce(jsonb_object_agg(inhrelid, xmin::text::bigint), '{}')
-      FROM pg_inherits WHERE inhrelid = ANY (parts) AND inhrelid <> root))
+      FROM pg_inherits WHERE inhrelid = ANY (parts) AND inhrelid <> root),
+    'toasts', (SELECT coalesce(jsonb_object_agg(oid, reltoastrelid::bigint), '{}') FROM pg_class WHERE oid = ANY (parts) AND reltoastrelid <> 0))
   FROM pg_publication p WHERE pubname = '@mirror@' LIMIT 1);
 END $$;
 

@@ -31,7 +31,6 @@ CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE pl
 DECLARE
   content bytea;
   subtransaction text;
-  replaced bigint[];
 BEGIN
   IF message->>'kind' = 'view' AND NOT @mirror@.is_convertible(message::text) THEN
     -- Without a heading it is no mirrored view.
@@ -45,17 +44,15 @@ BEGIN
   PERFORM pg_logical_emit_message(true, '', '');
   SELECT transactionid INTO subtransaction FROM pg_locks
   WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock' ORDER BY age(transactionid) LIMIT 1;
-  IF message->>'kind' = 'rewriting' THEN
-    replaced := ARRAY[(message ->> 'file')::bigint]
-      || ARRAY(SELECT 0::bigint WHERE @mirror@.maker((message ->> 'oid')::oid) <> ALL (@mirror@.own_transactions()));
-  END IF;
   -- A copy of the database has no prefix, and so no message is written.
   INSERT INTO @mirror@.receipts (writer, place, relation, subtransaction, files, written) SELECT pg_current_xact_id(), place,
     CASE WHEN current_setting('@mirror@.announcing', true) = 'on'
         -- Unless it tells that a table leaves the publication.
         AND NOT (message ->> 'kind' = 'described' AND message -> 'table' IS NULL) THEN NULL
       WHEN (message -> 'spellings')::jsonb <> '{}' THEN 0 ELSE (message ->> 'oid')::bigint END, subtransaction::xid,
-    ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT unnest(replaced)),
+    ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT value::bigint FROM json_each_text(message #> '{table,ties,toasts}')
+      UNION ALL SELECT unnest(ARRAY[(message ->> 'file')::bigint, reltoastrelid::bigint]) FROM pg_class
+      WHERE message ->> 'kind' = 'rewriting' AND oid = (message ->> 'oid')::oid),
     ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT attnum FROM pg_attribute
       WHERE attrelid = (message ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
   FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL;

@@ -26,26 +26,10 @@ CREATE OR REPLACE FUNCTION @mirror@.versions () RETURNS TABLE (root bigint, vers
   GROUP BY root
 $$;
 
--- The transaction that made a leaf's file, or a later one. A new file comes with new ones for large values and indexes,
--- whose rows other DDL seldom writes.
-CREATE OR REPLACE FUNCTION @mirror@.maker (leaf oid) RETURNS xid LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN (SELECT xmin FROM pg_class WHERE oid = coalesce((SELECT nullif(reltoastrelid, 0) FROM pg_class WHERE oid = leaf LIMIT 1),
-  (SELECT indexrelid FROM pg_index WHERE indrelid = leaf AND indisprimary LIMIT 1), leaf) LIMIT 1);
-END $$;
-
--- How many oids PostgreSQL gave out from one to the other. The numbers of files are among them.
-CREATE OR REPLACE FUNCTION @mirror@.oids_between (earlier oid, later oid) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
-  SELECT (later::bigint - earlier::bigint) & 4294967295
-$$;
-
--- Whether a leaf's file looks like the work of SET LOGGED or another ALTER TABLE. Null if the catalog leaves that open.
--- Only that makes a new table for large values, just after the file. Without one, VACUUM FULL and CLUSTER look the same.
--- All three make two types before the files of the indexes, which TRUNCATE does not.
-CREATE OR REPLACE FUNCTION @mirror@.looks_rebuilt (leaf pg_class) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT CASE WHEN leaf.reltoastrelid <> 0 THEN @mirror@.oids_between(leaf.relfilenode, leaf.reltoastrelid) < 1 << 20
-    ELSE (SELECT bool_and(@mirror@.oids_between(leaf.relfilenode, relfilenode) BETWEEN 3 AND 2147483647)
-      FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = leaf.oid) AND NULL END
-$$;
+-- Version 0.4.0 guessed with these which statement had made a file.
+DROP FUNCTION IF EXISTS @mirror@.maker,
+@mirror@.looks_rebuilt,
+@mirror@.oids_between;
 
 -- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
@@ -56,16 +40,12 @@ BEGIN RETURN (
     'last_column_number', relnatts, 'generation_stamp', @mirror@.generation_stamp(root), 'ties', @mirror@.ties(root),
     'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable), '{}'),
     'files', @mirror@.files(ARRAY(SELECT @mirror@.leaves(root))),
-    'makers', (SELECT coalesce(json_object_agg(leaf, @mirror@.maker(leaf)::text::bigint), '{}') FROM @mirror@.leaves(root) leaf),
-    'rebuilt', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND @mirror@.looks_rebuilt(c.*)),
-    'doubtful', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
-      AND (reltuples >= 0 OR @mirror@.looks_rebuilt(c.*) IS NULL)),
     'obstacle', obstacle,
     'obstacle_writers', ARRAY(SELECT writer::text::bigint FROM @mirror@.irregular_tables()
       WHERE obstacle IS NOT NULL AND relation = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
     'attached', relispartition,
     'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhparent = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
-    'column_writers', (SELECT coalesce(json_object_agg(attnum, ARRAY[xmin::text::bigint, @mirror@.stamp(root, attnum)]), '{}')
+    'column_writers', (SELECT coalesce(json_object_agg(attnum, ARRAY[xmin::text::bigint, @mirror@.stamp(root, attnum) & 4294967295]), '{}')
       FROM pg_attribute WHERE attrelid = root AND attnum > 0),
     'label_writers', (SELECT coalesce(json_object_agg(oid, xmin::text::bigint), '{}')
       FROM pg_enum WHERE oid = ANY (ARRAY(SELECT json_object_keys(spellings)::oid))),

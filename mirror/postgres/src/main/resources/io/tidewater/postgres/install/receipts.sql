@@ -16,8 +16,7 @@ DO $$ BEGIN
     ALTER TABLE @mirror@.receipts ADD IF NOT EXISTS relation bigint, ADD subtransaction xid;
   END IF;
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.receipts'::regclass AND attname = 'files') THEN
-    -- The files in which the notice found its table.
-    -- A zero among the files means that it rewrote one which an earlier transaction had made.
+    -- The files and the tables for large values with which the notice found its table.
     ALTER TABLE @mirror@.receipts ADD files bigint[];
   END IF;
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.receipts'::regclass AND attname = 'written') THEN

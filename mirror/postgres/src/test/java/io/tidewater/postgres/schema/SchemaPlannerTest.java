@@ -92,7 +92,7 @@ class SchemaPlannerTest {
     @Test
     void aNewPartitionIsCopiedAloneUnlessItIsEmptyOrItsRowsAreMoved() {
         SourceTable now = table(List.of(OID, NEW_LEAF), ID, N);
-        var moved = new Circumstances(false, false, Set.of(NEW_LEAF), Set.of(), Set.of());
+        var moved = new Circumstances(false, false, Set.of(NEW_LEAF), Set.of());
 
         assertThat(kept(plan(KEYED, now)).lacking()).containsExactly(Set.of(NEW_LEAF));
         assertThat(kept(plan(mirrored(KEYED), described(now, Set.of(NEW_LEAF)), Circumstances.PLAIN))
@@ -116,7 +116,7 @@ class SchemaPlannerTest {
     @ParameterizedTest
     @CsvSource({"true, false, before its rows had arrived", "false, true, indexed"})
     void aClosedOrIndexedTableTakesAnEmptyPartitionButNoOtherColumns(boolean closed, boolean indexed, String cause) {
-        var circumstances = new Circumstances(closed, indexed, Set.of(), Set.of(), Set.of());
+        var circumstances = new Circumstances(closed, indexed, Set.of(), Set.of());
         Notice.Described wider = described(table(List.of(OID, NEW_LEAF), ID, N), Set.of(NEW_LEAF));
 
         assertThat(plan(mirrored(KEYED), wider, circumstances)).isInstanceOf(SchemaPlan.Keep.class);
@@ -127,7 +127,7 @@ class SchemaPlannerTest {
     @CsvSource({"false, false, true", "true, false, false", "true, true, true"})
     void aRewrittenColumnIsReadAgainUnlessTheMirrorIsKnownToHaveNoRows(
             boolean empty, boolean closed, boolean readAgain) {
-        var recomputed = new Circumstances(closed, false, Set.of(), Set.of("n"), Set.of());
+        var recomputed = new Circumstances(closed, false, Set.of(), Set.of("n"));
 
         assertThat(plan(mirrored(KEYED), described(KEYED, empty ? Set.of(OID) : Set.of()), recomputed))
                 .isEqualTo(new SchemaPlan.Keep(mirrored(KEYED), readAgain ? Set.of(N) : Set.of(), Set.of(), Set.of()));

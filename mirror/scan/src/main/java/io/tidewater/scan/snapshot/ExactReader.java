@@ -67,7 +67,12 @@ public final class ExactReader {
 
     /** At a published position. A table under copy can be read too, with the rows that it has so far. */
     public Snapshot withPartialCopiesAt(Position position) {
-        return at(position, Duration.ZERO, Schemas::withPartialCopies).orElseThrow();
+        return withPartialCopiesAt(position, Duration.ZERO).orElseThrow();
+    }
+
+    /** The same, or nothing if capture has not published the position within the timeout. */
+    public Optional<Snapshot> withPartialCopiesAt(Position position, Duration timeout) {
+        return at(position, timeout, Schemas::withPartialCopies);
     }
 
     private Optional<Snapshot> at(Position position, Duration timeout, UnaryOperator<Schemas> view) {

@@ -77,7 +77,7 @@ public record Schemas(
         if (!request.feed() && !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
-                    "a partition of table \"%s\" that this query may read is still being copied from the source"
+                    "rows of table \"%s\" that this query may read are still being copied from the source or compared with it"
                             .formatted(table.name()));
         }
         for (Column column : table.columns()) {

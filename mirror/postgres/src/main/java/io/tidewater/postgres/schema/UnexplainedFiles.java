@@ -1,0 +1,99 @@
+package io.tidewater.postgres.schema;
+
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Has a table compared in full if a leaf gets a new file that no notice or truncation explains. That is mostly the work
+ * of {@code VACUUM FULL}, but an {@code ALTER TABLE} that fired no event trigger looks the same.
+ *
+ * <p>Reads of the leaf fail until the comparison has ended, unless the source's catalog shows that its rows are the same:
+ * it has kept its table for large values, which no {@code ALTER TABLE} that rewrites it does. Or it is no partition, and so
+ * cannot have been unlogged, and no column's definition has been written.
+ *
+ * <p>That catalog is ahead of the stream, so the truncation that explains a file may come later.
+ */
+public final class UnexplainedFiles {
+    private final MirrorCatalog catalog;
+
+    /** The leaves that the transaction in hand has truncated. */
+    private final Set<Long> truncated = new HashSet<>();
+
+    /** The leaves that a truncation would open again. */
+    private final Set<Long> maybeUnlogged = new HashSet<>();
+
+    /** By a table's id, the leaves whose truncation would save its comparison. */
+    private final Map<Integer, Set<Long>> maybeTruncated = new HashMap<>();
+
+    UnexplainedFiles(MirrorCatalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /**
+     * @param known the table as it was described while those leaves had their former files
+     * @param redefined whether a column's definition has been written since
+     */
+    public void found(MirroredTable table, Set<Long> leaves, SourceTable known, LogTies now, boolean redefined) {
+        Set<Long> suspect = suspects(leaves, known, now, redefined);
+        Set<Long> unexplained = Sets.difference(leaves, truncated);
+        if (suspect.isEmpty()) {
+            if (!unexplained.isEmpty() && !catalog.isCopying(table)) {
+                if (!catalog.isUnproven(table) || maybeTruncated.containsKey(table.id())) {
+                    maybeTruncated
+                            .computeIfAbsent(table.id(), _ -> new HashSet<>())
+                            .addAll(unexplained);
+                }
+                catalog.doubt(table, Set.of());
+            }
+            return;
+        }
+        Set<Long> withoutEvidence = redefined ? Set.of() : Sets.filter(suspect, leaf -> !now.hasToast(leaf));
+        Set<Long> closed = Set.copyOf(Sets.difference(suspect, Sets.intersection(withoutEvidence, truncated)));
+        maybeUnlogged.removeAll(suspect);
+        maybeUnlogged.addAll(Sets.intersection(closed, withoutEvidence));
+        maybeTruncated.remove(table.id());
+        catalog.doubt(table, closed);
+    }
+
+    /** Those of the leaves with new files whose rows may have changed. */
+    public static Set<Long> suspects(Set<Long> leaves, SourceTable known, LogTies now, boolean redefined) {
+        return leaves.stream()
+                .filter(leaf -> (redefined || leaf != known.oid()) && !now.keepsToast(leaf, known.ties()))
+                .collect(Collectors.toSet());
+    }
+
+    void truncated(Set<Long> leaves) {
+        truncated.addAll(leaves);
+        for (long leaf : leaves) {
+            MirroredTable table = catalog.ownerOf(leaf);
+            if (table == null) {
+                continue;
+            }
+            Set<Long> awaited = maybeTruncated.get(table.id());
+            if (maybeUnlogged.remove(leaf)) {
+                catalog.open(table, Set.of(leaf));
+            } else if (awaited != null && awaited.remove(leaf) && awaited.isEmpty()) {
+                catalog.markProven(table);
+            }
+        }
+    }
+
+    boolean wereTruncated(Set<Long> leaves) {
+        return truncated.containsAll(leaves);
+    }
+
+    /** Comes after the transaction's look at the source's catalog. */
+    public void endTransaction() {
+        truncated.clear();
+    }
+
+    /** It has been compared, or is gone. */
+    void forget(MirroredTable table) {
+        maybeTruncated.remove(table.id());
+        table.source().leaves().forEach(maybeUnlogged::remove);
+    }
+}
