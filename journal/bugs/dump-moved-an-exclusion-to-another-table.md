@@ -12,4 +12,4 @@
 
 **Cost.** An entry whose name no table has stays with its oid, which can still withhold a stranger. `source.allow_tables` lets that through.
 
-**Still open.** A tester (a model) renamed an excluded table between `down` and the dump, and it was published, as it was before this fix. The record has neither its oid nor its name, and a remembered table has no note for the dump to carry. `LastingExclusionsTest.aTableThatIsRenamedBetweenDownAndADumpStaysOut` is marked `@KnownBug`. No fix was tried. One would write the note when such a table is renamed.
+**Since closed by [the allow list](../allow-list.md).** A tester (a model) renamed an excluded table between `down` and the dump, and it was published, as it was before this fix. The record has neither its oid nor its name, and a remembered table has no note for the dump to carry. `LastingExclusionsTest.aTableThatIsRenamedBetweenDownAndADumpStaysOut` is marked `@KnownBug`. No fix was tried. One would write the note when such a table is renamed.

@@ -1,5 +1,7 @@
 # More kinds of unseen DDL left wrong rows
 
+[One rule](../unexplained-files.md) has since replaced the fixes that go by files.
+
 **Found by** a tester (a model) who read the fix of [W12](w12-small-silent-differences.md). All need `event_triggers = off`, and `status` stayed healthy.
 
 | kind | cause | fix |

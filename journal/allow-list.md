@@ -1,0 +1,38 @@
+# Exclusions fail closed
+
+**Problem.** Up to 0.4.0 the settings listed what was forbidden, and all else was mirrored. `CREATE TABLE backup AS TABLE api_keys` and `ADD password_new; UPDATE` published the values, and so did a rename between `down` or `uninstall` and a dump. Entry after entry in `bugs/` had taught the code one more way to recognize a copy.
+
+**Rule.** Once anything is excluded, only what is allowed is mirrored.
+
+## Where the record lives
+
+None of the options below was built except the last. They were weighed by reading.
+
+| record | outlasts a rename | outlasts a dump | why not |
+|---|---|---|---|
+| One role's `SELECT` privileges | Yes | Yes, also with a rename in between | Creating the role needs `CREATEROLE`, which no installation has been asked for, so an upgrade could not be silent. Every dump would name a role that the target lacks, and one with `--no-acl` would lose all. A grant on a table covers later columns, so each column needs its own, and those read as column privileges of the application's. `PUBLIC` and default privileges rule out `has_column_privilege`. Any owner could allow. `uninstall` must drop the role, so a second record is needed anyway. |
+| The comment on each table's guard | Yes | Yes | The table's owner can write it, a copy made from `pg_dump -t` brings it along, and `uninstall` removes it. It stays for what is *excluded*, where both are harmless. |
+| A list of names in the cluster's file | No | Yes | A rename of an excluded table to an allowed name publishes it, and the operator must write out every column. |
+| **A list by oid and column number, in Tidewater's schema and in the mirror** | Yes | By names | Chosen. It changes only when the operator allows something, so the application's DDL never writes it and never waits for it. |
+
+By names, a dump is judged strictly: what is not found under its name is new. Two further rules cover an excluded thing that took an allowed name. A column that moved is new if its table withheld one of its type. A table with the columns of an excluded one that is missing counts as that one.
+
+## Allowances
+
+They stand, as in 0.4.0, so that one can be set before a migration and `events_*` covers a series. Applying them once was rejected: a file would then not say what is mirrored.
+A star never lets in what an exclusion has named. So `*` gives about the behaviour of 0.4.0, and the tests of that behaviour run with it.
+
+A table that is attached with rows takes its parent out of the mirror unless it is allowed. Loading and attaching is routine, but it is also how a backup would get in, and a partitioned table without one partition would answer wrongly.
+
+## What went
+
+The age of each pattern, its stamp and its list of earlier tables; `had_forgotten`, `unwatched_copies`, `namesakes`, `ever_named`, `brought_along`, `remember_by_names` and the aliases of tables. The SQL is no shorter for it: the rules for dumps, attached tables and `USING` are new.
+
+**Tried and failed.** A first version let a star pass a column that had been named like an excluded one and was then renamed. `aCopyOfAnExcludedColumnIsWithheldUntilItIsAllowed` showed it, and such a column is now noted as excluded.
+
+## Left
+
+- Two tables with the same columns that swap names between an uninstall and a dump.
+- Three statements in that window that drop a column, give its name to the excluded one behind it, and add another.
+- `USING` inside a function in the language SQL, whose text no trigger sees, and an attach or `USING` under `event_triggers = off`.
+- Values that the application itself writes into a mirrored column.
