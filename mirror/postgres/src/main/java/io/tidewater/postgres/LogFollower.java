@@ -293,7 +293,7 @@ final class LogFollower implements AutoCloseable {
     private Optional<Snapshot> atLastCommit() {
         readingMirrorSince = OptionalLong.of(readingMirrorSince.orElse(environment.nanoTime()));
         return stage == Stage.FOLLOWING
-                ? readers.get().at(new Position(lastCommit + start.positionShift()), Duration.ZERO)
+                ? readers.get().withUnverifiedAt(new Position(lastCommit + start.positionShift()), Duration.ZERO)
                 : Optional.empty();
     }
 

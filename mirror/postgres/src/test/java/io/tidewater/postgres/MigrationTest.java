@@ -494,6 +494,7 @@ class MigrationTest extends OnEachVersion {
         for (int i = 0; i < hiders.size(); i++) {
             rig.sql("CREATE TABLE t%d (LIKE parent INCLUDING ALL); INSERT INTO t%1$d VALUES (1, 2, 3)".formatted(i));
         }
+        rig.expectRepairs();
         rig.start();
         rig.stopCaptureButKeepItsDisk();
         for (int i = 0; i < hiders.size(); i++) {

@@ -2,7 +2,7 @@ package io.tidewater.postgres.audit;
 
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.schema.Refill;
+import io.tidewater.table.filter.Gap;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Map;
@@ -127,7 +127,7 @@ final class Recheck implements AutoCloseable {
             try (SourceDigests source = SourceDigests.take(config, links)) {
                 long start = environment.nanoTime();
                 requests.tick();
-                Snapshot snapshot = reader.withPartialCopiesAt(new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
+                Snapshot snapshot = reader.withUnverifiedAt(new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
                         .orElseThrow(() -> new IllegalStateException("Capture is too far behind"));
                 for (MirroredTable table : tables) {
                     compare(table, source, reader, snapshot).ifPresent(verdicts::add);
@@ -148,7 +148,7 @@ final class Recheck implements AutoCloseable {
     /** Empty if DDL has come in between. */
     private static Optional<Verdict> compare(
             MirroredTable table, SourceDigests source, ExactReader reader, Snapshot snapshot) {
-        TableSchema schema = Refill.ignoredIn(table.schema());
+        TableSchema schema = Gap.trusting(table.schema());
         if (!snapshot.tables().contains(schema)) {
             return Optional.empty();
         }

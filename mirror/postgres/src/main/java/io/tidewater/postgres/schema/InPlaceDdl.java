@@ -179,7 +179,7 @@ public final class InPlaceDdl {
         List<MirroredTable> attached = attached(notice).stream()
                 // A copy under way reads only the leaves that it began with.
                 .filter(from -> !catalog.isClosed(before) && stored.isWorthMoving(from, before))
-                .filter(from -> StoredGenerations.vouchesFor(from, before))
+                .filter(from -> !catalog.isUnproven(from) && StoredGenerations.vouchesFor(from, before))
                 .toList();
         Set<Long> moved = new HashSet<>();
         attached.forEach(table -> moved.addAll(table.source().leaves()));

@@ -1,5 +1,7 @@
 package io.tidewater.postgres.schema;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
 import java.util.stream.Collectors;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.table.access.Grants;
@@ -33,9 +35,6 @@ public record MirroredTable(
         Set<Integer> textColumns,
         EnumLabels labels,
         List<Set<Long>> lacking) {
-    /** The topic of the attributes that name the {@link #unverified} leaves. */
-    private static final String UNVERIFIED = "unverified";
-
     public MirroredTable {
         labels = Objects.requireNonNullElse(labels, EnumLabels.NONE);
         lacking = Objects.requireNonNullElse(lacking, List.of());
@@ -88,10 +87,7 @@ public record MirroredTable(
 
     /** The leaves whose rows are not served until they have been compared with the source's. */
     public Set<Long> unverified() {
-        return schema.attributes().topic(UNVERIFIED).values().keySet().stream()
-                .map(Long::valueOf)
-                .filter(source.leaves()::contains)
-                .collect(Collectors.toSet());
+        return Gap.unverified(schema);
     }
 
     MirroredTable withUnverified(Set<Long> leaves) {
@@ -184,10 +180,9 @@ public record MirroredTable(
         var draft = new MirroredTable(
                 now, schema(id(), 0, now, columns, now.attributes()), false, textColumns, nowLabels, List.of());
         Attributes attributes = Gap.listedIn(
-                doubts.listedIn(now.attributes())
-.withTopic(UNVERIFIED, Attributes.of(unverified.stream().collect(Collectors.toMap(String::valueOf, _ -> "true"))))
+                Gap.unverifiedIn(doubts.listedIn(now.attributes()), Maps.toMap(Sets.filter(unverified, now.leaves()::contains), leaf -> PartitionFilter.gapOf(draft, leaf)))
                         .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
-Stream.concat(nowLacking.stream().flatMap(Set::stream), unverified.stream())
+nowLacking.stream().flatMap(Set::stream)
                         .sorted()
                         .map(leaf -> PartitionFilter.gapOf(draft, leaf))
                         .toList());

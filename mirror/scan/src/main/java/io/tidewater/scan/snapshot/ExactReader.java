@@ -67,12 +67,12 @@ public final class ExactReader {
 
     /** At a published position. A table under copy can be read too, with the rows that it has so far. */
     public Snapshot withPartialCopiesAt(Position position) {
-        return withPartialCopiesAt(position, Duration.ZERO).orElseThrow();
+        return at(position, Duration.ZERO, Schemas::withPartialCopies).orElseThrow();
     }
 
-    /** The same, or nothing if capture has not published the position within the timeout. */
-    public Optional<Snapshot> withPartialCopiesAt(Position position, Duration timeout) {
-        return at(position, timeout, Schemas::withPartialCopies);
+    /** Like {@link #at}, but rows that await a comparison with the source can be read too. */
+    public Optional<Snapshot> withUnverifiedAt(Position position, Duration timeout) {
+        return at(position, timeout, Schemas::withUnverified);
     }
 
     private Optional<Snapshot> at(Position position, Duration timeout, UnaryOperator<Schemas> view) {

@@ -71,14 +71,20 @@ public record Schemas(
         return new Schemas(new TreeMap<>(Maps.transformValues(byId, Refill::ignoredIn)), Set.of(), database);
     }
 
+    /** As if no rows awaited a comparison with the source. */
+    Schemas withUnverified() {
+        return new Schemas(new TreeMap<>(Maps.transformValues(byId, Gap::trusting)), copying, database);
+    }
+
     /** The request's table, unless the request needs a column that awaits its {@link Refill}, or rows of a {@link Gap}. */
     TableSchema table(ScanRequest request) {
         TableSchema table = table(request.tableId());
         if (!request.feed() && !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
-                    "rows of table \"%s\" that this query may read are still being copied from the source or compared with it"
-                            .formatted(table.name()));
+                    Gap.unverified(table).isEmpty()
+ ? "a partition of table \"%s\" that this query may read is still being copied from the source".formatted(table.name())
+ : "table \"%s\" has a new file at the source, and is still being compared with it".formatted(table.name()));
         }
         for (Column column : table.columns()) {
             if (Refill.since(column).isPresent() && !request.feed() && request.uses(column.id())) {

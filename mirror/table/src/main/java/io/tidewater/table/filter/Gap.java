@@ -1,5 +1,8 @@
 package io.tidewater.table.filter;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Attributes;
@@ -13,34 +16,59 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a partition that was attached and is still being copied. Reads that could meet one are refused.
+ * The rows of a partition that was attached and is still being copied, or those of a table or partition that are
+ * {@linkplain #unverified unverified}. Reads that could meet one are refused.
  *
  * @param ranges each holds all those rows. Without any, they may be anywhere in the table.
  */
 public record Gap(List<Filter.Range> ranges) {
     private static final String TOPIC = "gaps";
     private static final String LIST = "list";
+    private static final String UNVERIFIED = "unverified";
 
     public static List<Gap> of(TableSchema table) {
-        return table.attributes()
-                .get(TOPIC + "." + LIST)
-                .map(text -> {
-                    byte[] bytes = Base64.getDecoder().decode(text);
-                    var in = new ByteInput("A table's gaps", bytes, 0, bytes.length);
-                    return in.readList(() -> new Gap(in.readList(() -> readRange(in))));
-                })
-                .orElse(List.of());
+        return Stream.concat(table.attributes().get(TOPIC + "." + LIST).stream(), table.attributes().topic(UNVERIFIED).values().values().stream())
+                .flatMap(text -> decode(text).stream())
+                .toList();
     }
 
-    /** A table's attributes with these gaps in place of any others. */
+    /** A table's attributes with these gaps of attached partitions in place of any others. */
     public static Attributes listedIn(Attributes table, List<Gap> gaps) {
+        return table.withTopic(TOPIC, gaps.isEmpty() ? Attributes.NONE : Attributes.of(Map.of(LIST, encode(gaps))));
+    }
+
+    /** The source's oids of the table or those partitions whose rows are there, but await a comparison with the source. */
+    public static Set<Long> unverified(TableSchema table) {
+        return table.attributes().topic(UNVERIFIED).values().keySet().stream()
+                .map(Long::valueOf)
+                .collect(Collectors.toSet());
+    }
+
+    /** A table's attributes with these unverified rows, by oid, in place of any others. */
+    public static Attributes unverifiedIn(Attributes table, Map<Long, Gap> gaps) {
+        return table.withTopic(
+                UNVERIFIED,
+                Attributes.of(gaps.entrySet().stream()
+                        .collect(Collectors.toMap(it -> it.getKey().toString(), it -> encode(List.of(it.getValue()))))));
+    }
+
+    /** The table as if all its rows were verified. */
+    public static TableSchema trusting(TableSchema table) {
+        return new TableSchema(
+                table.id(), table.version(), table.namespace(), table.name(), table.columns(), table.keyColumnIds(),
+                unverifiedIn(table.attributes(), Map.of()));
+    }
+
+    private static String encode(List<Gap> gaps) {
         var out = new ByteOutput();
         out.writeList(gaps, gap -> out.writeList(gap.ranges, range -> writeRange(out, range)));
-        return table.withTopic(
-                TOPIC,
-                gaps.isEmpty()
-                        ? Attributes.NONE
-                        : Attributes.of(Map.of(LIST, Base64.getEncoder().encodeToString(out.toByteArray()))));
+        return Base64.getEncoder().encodeToString(out.toByteArray());
+    }
+
+    private static List<Gap> decode(String text) {
+        byte[] bytes = Base64.getDecoder().decode(text);
+        var in = new ByteInput("A table's gaps", bytes, 0, bytes.length);
+        return in.readList(() -> new Gap(in.readList(() -> readRange(in))));
     }
 
     /** Whether it is sure that none of the rows passes the filter. */
