@@ -347,7 +347,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 .filter(table ->
                         start.continued().isPresent() && !start.catalog().isPending(table))
                 .toList();
-        Supplier<Snapshot> mirror = Suppliers.memoize(() -> openMirror().withUnverifiedAt(new Position(start.published().orElseThrow().position()), Duration.ZERO).orElseThrow());
+        Supplier<Snapshot> mirror = Suppliers.memoize(() -> openMirror()
+                .withUnverifiedAt(new Position(start.published().orElseThrow().position()), Duration.ZERO)
+                .orElseThrow());
         for (MirroredTable table : index.recover(readable, mirror)) {
             LOG.info("Read {} from the mirror to index its rows", table.source());
             indexLoads.increment();

@@ -341,7 +341,8 @@ class MigrationTest extends OnEachVersion {
 
     @Test
     void laterStatementsDoNotHideThatAPartitionWasUnlogged() {
-        Map<String, String> types = Map.of("vacuumed", "int", "vacuumed_wide", "text", "altered", "int", "altered_wide", "text");
+        Map<String, String> types =
+                Map.of("vacuumed", "int", "vacuumed_wide", "text", "altered", "int", "altered_wide", "text");
         types.forEach((table, type) -> rig.sql("""
                 CREATE TABLE # (id int PRIMARY KEY, c %s) PARTITION BY LIST (id); CREATE TABLE #_1 PARTITION OF # DEFAULT;
                 INSERT INTO # VALUES (1, '1')""".formatted(type).replace("#", table)));
@@ -353,7 +354,9 @@ class MigrationTest extends OnEachVersion {
         types.keySet().forEach(table -> rig.unannounced(UPDATE_WHILE_UNLOGGED.replace("#", table)));
         rig.tick();
         long end = rig.endOfLog();
-        rig.sql("VACUUM FULL vacuumed_1, vacuumed_wide_1", "ALTER TABLE altered ADD n int; ALTER TABLE altered_wide ADD n int");
+        rig.sql(
+                "VACUUM FULL vacuumed_1, vacuumed_wide_1",
+                "ALTER TABLE altered ADD n int; ALTER TABLE altered_wide ADD n int");
         rig.startCapture();
         rig.assertMirrored();
 
@@ -379,7 +382,9 @@ class MigrationTest extends OnEachVersion {
         assertThat(readableAt(end)).contains("plain", "parted");
         assertThat(rig.assertMirrored().tables())
                 .extracting(TableSchema::id)
-                .contains(MirrorRig.table(before, "plain").id(), MirrorRig.table(before, "parted").id());
+                .contains(
+                        MirrorRig.table(before, "plain").id(),
+                        MirrorRig.table(before, "parted").id());
     }
 
     @Test

@@ -1,11 +1,5 @@
 package io.tidewater.postgres.audit;
 
-import io.tidewater.postgres.read.TableChanged;
-import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.filter.Gap;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.Map;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
@@ -13,14 +7,20 @@ import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.copy.SourceDigests;
+import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.filter.Gap;
+import io.tidewater.table.schema.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -97,8 +97,9 @@ final class Recheck implements AutoCloseable {
         statusRevision = catalog.revision();
         status = catalog.unproven().stream()
                 .filter(table -> !table.unverified().isEmpty())
-                .map(table -> "%s has a new file, as after VACUUM FULL. Reads of it fail until it has been compared with the source."
-                        .formatted(table.source()))
+                .map(table ->
+                        "%s has a new file, as after VACUUM FULL. Reads of it fail until it has been compared with the source."
+                                .formatted(table.source()))
                 .toList();
     }
 
@@ -127,7 +128,8 @@ final class Recheck implements AutoCloseable {
             try (SourceDigests source = SourceDigests.take(config, links)) {
                 long start = environment.nanoTime();
                 requests.tick();
-                Snapshot snapshot = reader.withUnverifiedAt(new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
+                Snapshot snapshot = reader.withUnverifiedAt(
+                                new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
                         .orElseThrow(() -> new IllegalStateException("Capture is too far behind"));
                 for (MirroredTable table : tables) {
                     compare(table, source, reader, snapshot).ifPresent(verdicts::add);

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.audit;
 
-import io.tidewater.table.schema.Refill;
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -16,6 +15,7 @@ import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.table.schema.Refill;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,7 +202,9 @@ public final class SourceAuditor implements AutoCloseable {
             List<Finding> findings = catalogCheck.next(connected.link(), known);
             work = environment.nanoTime() - start;
             if (findings.stream().allMatch(it -> it.damage().isEmpty()) && environment.nanoTime() - rowsDueNanos >= 0) {
-                known.values().removeIf(table -> tables.isPending(table) || Refill.isAwaitedIn(table.schema()) || table.isPartial());
+                known.values()
+                        .removeIf(table ->
+                                tables.isPending(table) || Refill.isAwaitedIn(table.schema()) || table.isPartial());
                 findings = Stream.concat(findings.stream(), compareRows(connected, known, position).stream())
                         .toList();
             }
@@ -256,7 +258,8 @@ public final class SourceAuditor implements AutoCloseable {
 
     /** A sentence on each table that awaits its comparison or cannot be compared. Any thread may ask this and the counts. */
     public List<String> status() {
-        return Stream.concat(recheck.status().stream(), misses.sentences().stream()).toList();
+        return Stream.concat(recheck.status().stream(), misses.sentences().stream())
+                .toList();
     }
 
     public long comparedRows() {

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.audit;
 
-import io.tidewater.postgres.schema.UnexplainedFiles;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
@@ -13,6 +12,7 @@ import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.postgres.schema.UnexplainedFiles;
 import io.tidewater.postgres.slot.SlotState;
 import java.time.Duration;
 import java.util.Collections;
@@ -188,7 +188,9 @@ final class UnseenDdl {
         }
         Map<Long, Long> toasts = known.ties().toasts();
         Set<Long> found = receipts.foundByAwaitedDdl(
-                Stream.concat(replaced.values().stream(), toasts.values().stream()).toList(), endOfCommit);
+                Stream.concat(replaced.values().stream(), toasts.values().stream())
+                        .toList(),
+                endOfCommit);
         Set<Long> unexplained = suspect.stream()
                 .filter(leaf -> !found.contains(replaced.get(leaf)) && !found.contains(toasts.getOrDefault(leaf, 0L)))
                 .collect(Collectors.toSet());

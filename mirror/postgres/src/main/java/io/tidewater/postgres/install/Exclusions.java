@@ -146,7 +146,7 @@ public final class Exclusions {
         return Stream.of(
                         sentence(link, "tables", Settings.SOURCE_ALLOW_TABLES, """
                         SELECT @mirror@.qualified_name(oid) FROM pg_class
-                        WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384
+                        WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 AND NOT @mirror@.is_published(oid)
                           THEN starts_with(@mirror@.obstacle(oid), 'withheld') END ORDER BY 1"""),
                         sentence(link, "columns", Settings.SOURCE_ALLOW_COLUMNS, """
                         SELECT concat_ws('.', nspname, relname, (hidden).name) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,

@@ -184,10 +184,11 @@ public final class InPlaceDdl {
         Set<Long> moved = new HashSet<>();
         attached.forEach(table -> moved.addAll(table.source().leaves()));
         boolean usurps = !now.hasNameOf(before.source()) && catalog.isUsedName(now);
-        Set<Long> replaced =
-                catalog.files().replaced(before.source().leaves(), notice.files()).keySet();
-        Optional<SchemaPlan.Keep> kept = catalog.describe(
-                notice, moved, Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of()));
+        Set<Long> replaced = catalog.files()
+                .replaced(before.source().leaves(), notice.files())
+                .keySet();
+        Optional<SchemaPlan.Keep> kept =
+                catalog.describe(notice, moved, Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of()));
         writtenLeaves.addAll(moved);
         kept.ifPresent(plan -> mendValues(before, plan, notice));
         boolean emptied = catalog.unexplainedFiles().wereTruncated(replaced)
@@ -195,7 +196,12 @@ public final class InPlaceDdl {
         known(notice)
                 .filter(table -> table.id() == before.id() && !emptied)
                 .ifPresent(table -> catalog.unexplainedFiles()
-                        .found(table, replaced, before.source(), now.ties(), now.columns().stream().anyMatch(before.source()::isOlderThan)));
+                        .found(
+                                table,
+                                replaced,
+                                before.source(),
+                                now.ties(),
+                                now.columns().stream().anyMatch(before.source()::isOlderThan)));
         catalog.noteFiles(notice.files());
         for (MirroredTable from : attached) {
             known(notice)

@@ -1,8 +1,8 @@
 package io.tidewater.postgres.schema;
 
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -42,6 +42,6 @@ public record LogTies(Map<Long, Long> published, Map<Long, Long> attached, Map<L
         return new LogTies(
                 Map.copyOf(Maps.filterKeys(published, oid -> !gone.contains(oid))),
                 Map.copyOf(Maps.filterKeys(attached, oid -> !gone.contains(oid))),
- Map.copyOf(Maps.filterKeys(toasts, oid -> !gone.contains(oid))));
+                Map.copyOf(Maps.filterKeys(toasts, oid -> !gone.contains(oid))));
     }
 }

@@ -385,8 +385,7 @@ public final class MirrorCatalog {
      * caller's concern. The sets are those of {@link SchemaPlanner.Circumstances}.
      */
     @CanIgnoreReturnValue
-    Optional<SchemaPlan.Keep> describe(
-            Notice.Described notice, Set<Long> moved, Set<String> recomputed) {
+    Optional<SchemaPlan.Keep> describe(Notice.Described notice, Set<Long> moved, Set<String> recomputed) {
         MirroredTable known = byOid.get(notice.oid());
         SourceTable now = notice.table().orElse(null);
         if (now == null) {
@@ -401,8 +400,8 @@ public final class MirrorCatalog {
             create(now, empty, Set.of(), null);
             return Optional.empty();
         }
-        var circumstances = new SchemaPlanner.Circumstances(
-                isClosed(known), mirrorWriter.indexesRows(known), moved, recomputed);
+        var circumstances =
+                new SchemaPlanner.Circumstances(isClosed(known), mirrorWriter.indexesRows(known), moved, recomputed);
         switch (SchemaPlanner.plan(known, notice, circumstances, SourceZones.of(database))) {
             case SchemaPlan.Replace(String cause) -> {
                 var earlier = new Successions.Earlier(

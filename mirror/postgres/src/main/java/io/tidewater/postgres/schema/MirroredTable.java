@@ -1,8 +1,7 @@
 package io.tidewater.postgres.schema;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
-import java.util.stream.Collectors;
+import com.google.common.collect.Sets;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.filter.Gap;
@@ -180,9 +179,14 @@ public record MirroredTable(
         var draft = new MirroredTable(
                 now, schema(id(), 0, now, columns, now.attributes()), false, textColumns, nowLabels, List.of());
         Attributes attributes = Gap.listedIn(
-                Gap.unverifiedIn(doubts.listedIn(now.attributes()), Maps.toMap(Sets.filter(unverified, now.leaves()::contains), leaf -> PartitionFilter.gapOf(draft, leaf)))
+                Gap.unverifiedIn(
+                                doubts.listedIn(now.attributes()),
+                                Maps.toMap(
+                                        Sets.filter(unverified, now.leaves()::contains),
+                                        leaf -> PartitionFilter.gapOf(draft, leaf)))
                         .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
-nowLacking.stream().flatMap(Set::stream)
+                nowLacking.stream()
+                        .flatMap(Set::stream)
                         .sorted()
                         .map(leaf -> PartitionFilter.gapOf(draft, leaf))
                         .toList());

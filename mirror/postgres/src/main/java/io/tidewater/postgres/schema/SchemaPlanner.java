@@ -40,8 +40,7 @@ final class SchemaPlanner {
      * @param moved the new leaves whose rows come from another table of the mirror
      * @param recomputed the names of the columns that a rewrite has computed
      */
-    record Circumstances(
-            boolean closed, boolean indexed, Set<Long> moved, Set<String> recomputed) {
+    record Circumstances(boolean closed, boolean indexed, Set<Long> moved, Set<String> recomputed) {
         static final Circumstances PLAIN = new Circumstances(false, false, Set.of(), Set.of());
     }
 
@@ -93,8 +92,7 @@ final class SchemaPlanner {
         return new SchemaPlan.Keep(
                 kept,
                 now.columns().stream()
-                        .filter(it -> !isEmpty
-                                && circumstances.recomputed().contains(it.name()))
+                        .filter(it -> !isEmpty && circumstances.recomputed().contains(it.name()))
                         .collect(Collectors.toSet()),
                 known.labels().affected(before, now),
                 isEmpty ? Set.of() : StoredGenerations.doubtedAfter(before, now, circumstances.recomputed()));

@@ -29,7 +29,7 @@ BEGIN RETURN ARRAY(
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.table_allowances (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN @mirror@.allowances('tables', @mirror@.remembered() -> relation::text -> 'allowed_by',
+BEGIN RETURN @mirror@.allowances('tables', @mirror@.recorded(relation) -> 'allowed_by',
   ARRAY[@mirror@.qualified_name(relation), @mirror@.qualified_name(pg_partition_root(relation))], false);
 END $$;
 
@@ -54,7 +54,7 @@ BEGIN
   IF @mirror@.allowances('tables', NULL, ARRAY[name], true) <> '{}' THEN RETURN false; END IF;
   RETURN @mirror@.table_allowances(root) = '{}' OR EXISTS (
     SELECT FROM unnest(@mirror@.parts(root)) part WHERE CASE
-      WHEN @mirror@.remembered() -> part::text ? 'excluded_by' OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
+      WHEN @mirror@.recorded(part) ? 'excluded_by' OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
       THEN @mirror@.excluded_by(part) IS NOT NULL AND @mirror@.allowances('tables', NULL, ARRAY[@mirror@.qualified_name(part)], true) = '{}' END);
 END $$;
 
@@ -82,10 +82,16 @@ CREATE OR REPLACE FUNCTION @mirror@.judge_columns (relation oid, alone boolean) 
   with_table boolean,
   allowed_by text[],
   mirrored boolean
-) LANGUAGE plpgsql STABLE AS $$
+) LANGUAGE plpgsql STABLE
+SET
+  plan_cache_mode = force_generic_plan
+SET
+  enable_seqscan = off
+SET
+  jit = off AS $$
 DECLARE
   root oid := coalesce(pg_partition_root(relation), relation);
-  entry jsonb := @mirror@.remembered() -> relation::text;
+  entry jsonb := @mirror@.recorded(relation);
   recorded boolean := entry ? 'allowed_by' IS TRUE;
   note @mirror@.table_note := @mirror@.note(relation);
   -- Its own name, and those of the tables that it inherits from or is a partition of.
@@ -156,7 +162,7 @@ END $$;
 
 -- A table's note with all that is excluded of it now. Its partitions bring their hidden columns along.
 CREATE OR REPLACE FUNCTION @mirror@.note_denials (relation oid, partitions oid[], arrivals oid[], INOUT note @mirror@.table_note) LANGUAGE plpgsql STABLE AS $$
-DECLARE entry jsonb := @mirror@.remembered() -> relation::text;
+DECLARE entry jsonb := @mirror@.recorded(relation);
 BEGIN
   note.hidden := (SELECT array_agg(hidden) FROM @mirror@.hidden_columns(relation) WHERE (hidden).patterns <> '{}');
   IF partitions <> '{}' AND @mirror@.excludes_anything() THEN
@@ -167,7 +173,7 @@ BEGIN
       WHERE NOT mirrored AND attnum NOT IN (SELECT (own.hidden).number FROM @mirror@.hidden_columns(relation) own WHERE NOT allowed)
         AND (named OR part = ANY (arrivals) AND @mirror@.table_allowances(part) <> '{}'
           OR CASE WHEN (hidden).patterns <> '{}' AND (@mirror@.note(part)).was_root
-            THEN @mirror@.remembered() -> part::text ? 'allowed_by' AND with_table OR @mirror@.has_rows(part) END));
+            THEN @mirror@.recorded(part) ? 'allowed_by' AND with_table OR @mirror@.has_rows(part) END));
   END IF;
   note.was_root := CASE WHEN note.hidden IS NOT NULL AND coalesce(pg_partition_root(relation), relation) = relation THEN true END;
   note.excluded_by := @mirror@.excluded_by(relation);

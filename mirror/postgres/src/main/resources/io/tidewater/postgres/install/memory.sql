@@ -5,6 +5,7 @@
 --   later                 by number, the allowances of each column that did not come with the table
 --   excluded_by, hidden   as in a note
 --   withheld_types        the types of the columns that stay out
+--   seen                  a hash of the names and the note by which the entry was worked out
 -- The setting allow_list names the record that all this descends from.
 -- Unites two objects whose values are lists of names.
 CREATE OR REPLACE FUNCTION @mirror@.united (one jsonb, other jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
@@ -36,7 +37,7 @@ BEGIN
   IF allowances = '{}' AND '' = ANY (excluded_by) IS NOT TRUE THEN
     allowances := @mirror@.table_allowances(coalesce(pg_partition_root(relation), relation));
   END IF;
-  is_allowed := allowances <> '{}' OR @mirror@.remembered() -> relation::text ? 'allowed_by';
+  is_allowed := allowances <> '{}' OR @mirror@.recorded(relation) ? 'allowed_by';
   RETURN (SELECT jsonb_strip_nulls(jsonb_build_object('relation', relation, 'excluded_by', excluded_by,
     'allowed_by', CASE WHEN is_allowed THEN allowances END,
     'later', jsonb_object_agg(attnum, allowed_by) FILTER (WHERE is_allowed AND NOT with_table),
@@ -64,7 +65,7 @@ BEGIN
     SELECT coalesce(jsonb_object_agg(id, CASE WHEN NOT thoroughly AND entry -> 'seen' = to_jsonb(seen) THEN entry
       ELSE @mirror@.entry_of(id) || jsonb_build_object('name', name, 'columns', columns, 'seen', seen) END), '{}') INTO tables
     FROM (SELECT * FROM @mirror@.present_tables() WHERE @mirror@.excludes_anything() OFFSET 0) present,
-      LATERAL (SELECT @mirror@.remembered() -> id::text OFFSET 0) recorded(entry),
+      LATERAL (SELECT @mirror@.recorded(id) OFFSET 0) recorded(entry),
       hashtextextended(concat(name, columns, CASE WHEN pg_partition_root(id) <> id THEN @mirror@.qualified_name(pg_partition_root(id)) END,
         ARRAY(SELECT description FROM @mirror@.guards(id))), 0) seen;
     PERFORM @mirror@.keep('remembered', tables);
@@ -134,11 +135,12 @@ BEGIN
   PERFORM @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('choices', @mirror@.choices_with(memory),
     'allow_list', CASE WHEN supersedes THEN memory ELSE @mirror@.settings() END -> 'allow_list'));
   IF @mirror@.excludes_anything() THEN
-    PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(key, coalesce(CASE WHEN supersedes THEN older.value ELSE own.value END, '{}')
-      || jsonb_strip_nulls(to_jsonb(@mirror@.merge_notes(key::oid, ARRAY[own.value::text, older.value::text])))), '{}'))
-    FROM jsonb_each(@mirror@.remembered()) own FULL JOIN jsonb_each(@mirror@.located(memory, same_database)) older USING (key);
+    PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(key, CASE WHEN entry = own.value THEN entry ELSE entry - 'seen' END), '{}'))
+    FROM jsonb_each(@mirror@.remembered()) own FULL JOIN jsonb_each(@mirror@.located(memory, same_database)) older USING (key),
+      LATERAL (SELECT coalesce(CASE WHEN supersedes THEN older.value ELSE own.value END, '{}')
+        || jsonb_strip_nulls(to_jsonb(@mirror@.merge_notes(key::oid, ARRAY[own.value::text, older.value::text]))) OFFSET 0) merged(entry);
+    PERFORM @mirror@.remember(false);
   END IF;
-  PERFORM @mirror@.remember(true);
 END $$;
 
 -- Records the settings. The first exclusion allows all that is there.
@@ -164,7 +166,7 @@ BEGIN
       CASE WHEN upgrades AND (NOT in_copy OR former = '{}') THEN 'upgrade' ELSE gen_random_uuid()::text END) END));
   IF in_copy THEN PERFORM @mirror@.keep('remembered', @mirror@.located(@mirror@.remembered(), false)); END IF;
   IF former ->> 'allow_list' IS NULL AND @mirror@.excludes_anything() THEN
-    PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, coalesce(@mirror@.remembered() -> id::text, '{}')
+    PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, coalesce(@mirror@.recorded(id), '{}')
       || jsonb_build_object('allowed_by', ARRAY[''], 'columns', columns)), '{}')) FROM @mirror@.present_tables();
   END IF;
   PERFORM @mirror@.remember(true);

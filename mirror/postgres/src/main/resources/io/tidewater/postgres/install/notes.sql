@@ -61,11 +61,16 @@ BEGIN
   RETURN merged;
 END $$;
 
+-- A table's entry in the record of memory.sql. A query that named the record itself would copy it with each new plan.
+CREATE OR REPLACE FUNCTION @mirror@.recorded (relation oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN @mirror@.remembered() -> relation::text;
+END $$;
+
 CREATE OR REPLACE FUNCTION @mirror@.note (relation oid) RETURNS @mirror@.table_note LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN @mirror@.merge_notes(relation, coalesce(
     (SELECT array_agg(description ORDER BY oid DESC) FROM @mirror@.guards(relation) WHERE description IS NOT NULL),
-    ARRAY[@mirror@.former_notes() ->> relation::text]) || (@mirror@.remembered() ->> relation::text));
+    ARRAY[@mirror@.former_notes() ->> relation::text]) || @mirror@.recorded(relation)::text);
 END $$;
 
 -- Gives a table the trigger if it is guarded or has something to note, and no trigger otherwise.

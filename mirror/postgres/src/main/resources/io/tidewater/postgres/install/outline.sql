@@ -27,9 +27,9 @@ CREATE OR REPLACE FUNCTION @mirror@.versions () RETURNS TABLE (root bigint, vers
 $$;
 
 -- Version 0.4.0 guessed with these which statement had made a file.
-DROP FUNCTION IF EXISTS @mirror@.maker,
-@mirror@.looks_rebuilt,
-@mirror@.oids_between;
+DO $$ BEGIN
+  DROP FUNCTION IF EXISTS @mirror@.maker, @mirror@.looks_rebuilt, @mirror@.oids_between;
+END $$;
 
 -- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$

@@ -83,8 +83,10 @@ public record Schemas(
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
                     Gap.unverified(table).isEmpty()
- ? "a partition of table \"%s\" that this query may read is still being copied from the source".formatted(table.name())
- : "table \"%s\" has a new file at the source, and is still being compared with it".formatted(table.name()));
+                            ? "a partition of table \"%s\" that this query may read is still being copied from the source"
+                                    .formatted(table.name())
+                            : "table \"%s\" has a new file at the source, and is still being compared with it"
+                                    .formatted(table.name()));
         }
         for (Column column : table.columns()) {
             if (Refill.since(column).isPresent() && !request.feed() && request.uses(column.id())) {

@@ -1,8 +1,5 @@
 package io.tidewater.table.filter;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Attributes;
@@ -13,6 +10,9 @@ import io.tidewater.table.schema.Values;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,9 @@ public record Gap(List<Filter.Range> ranges) {
     private static final String UNVERIFIED = "unverified";
 
     public static List<Gap> of(TableSchema table) {
-        return Stream.concat(table.attributes().get(TOPIC + "." + LIST).stream(), table.attributes().topic(UNVERIFIED).values().values().stream())
+        return Stream.concat(
+                        table.attributes().get(TOPIC + "." + LIST).stream(),
+                        table.attributes().topic(UNVERIFIED).values().values().stream())
                 .flatMap(text -> decode(text).stream())
                 .toList();
     }
@@ -49,13 +51,19 @@ public record Gap(List<Filter.Range> ranges) {
         return table.withTopic(
                 UNVERIFIED,
                 Attributes.of(gaps.entrySet().stream()
-                        .collect(Collectors.toMap(it -> it.getKey().toString(), it -> encode(List.of(it.getValue()))))));
+                        .collect(
+                                Collectors.toMap(it -> it.getKey().toString(), it -> encode(List.of(it.getValue()))))));
     }
 
     /** The table as if all its rows were verified. */
     public static TableSchema trusting(TableSchema table) {
         return new TableSchema(
-                table.id(), table.version(), table.namespace(), table.name(), table.columns(), table.keyColumnIds(),
+                table.id(),
+                table.version(),
+                table.namespace(),
+                table.name(),
+                table.columns(),
+                table.keyColumnIds(),
                 unverifiedIn(table.attributes(), Map.of()));
     }
 
