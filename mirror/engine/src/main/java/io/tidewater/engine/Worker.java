@@ -1,12 +1,16 @@
 package io.tidewater.engine;
 
+import com.sun.management.OperatingSystemMXBean;
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.HeapBudget;
+import io.tidewater.base.Json;
 import io.tidewater.base.Processes;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.engine.duckdb.StringMemory;
 import io.tidewater.engine.duckdb.ThisProcess;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +22,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The process in which a query node's heavy queries run, and those whose strings have no known bound. It holds nothing
- * that matters, so it meets any trouble by ending, and it ends with its node.
+ * A query node's child process. It runs DuckDB for heavy queries and those whose strings have no known bound, and it runs shares
+ * of large scans. It holds nothing that matters, so it meets any trouble by ending, and it ends with its node.
  */
 public final class Worker {
     /** The status of a process that got SIGKILL. */
@@ -44,6 +50,7 @@ public final class Worker {
     final Map<Long, WorkerSession> runs = new ConcurrentHashMap<>();
     final AtomicLong starts = new AtomicLong();
     private final AtomicLong quickAnswers = new AtomicLong();
+    private @Nullable WorkerScans scans;
 
     private Worker(EngineLimits limits, LinkPool node) {
         this.node = node;
@@ -59,17 +66,47 @@ public final class Worker {
         memory = new WorkerMemory(limits.workerBytes());
     }
 
-    /** Its heap holds only rows on their way, but those may be as large as the node's. */
-    static List<String> javaOptions() {
+    /**
+     * How a worker is started for the work that it will mostly get.
+     *
+     * @param wrapper the command that runs its JVM, if any
+     */
+    record Launch(List<String> wrapper, List<String> heapOptions) {
+        /** Its heap holds only rows on their way, but those may be as large as the node's. */
+        static Launch forQueries() {
+            return new Launch(
+                    List.of(),
+                    List.of("-Xmx" + Runtime.getRuntime().maxMemory(), "-Xms64m", "-Xmn48m", "-XX:+UseSerialGC"));
+        }
+
+        static Launch forShares(long heapBytes, int threads) {
+            long megabytes = heapBytes >> 20;
+            return new Launch(
+                    List.of("nice"),
+                    List.of(
+                            "-Xmx" + megabytes + "m",
+                            "-Xms" + megabytes / 2 + "m",
+                            "-Xmn" + megabytes / 3 + "m",
+                            "-XX:+UseParallelGC",
+                            "-XX:ParallelGCThreads=" + threads,
+                            "-XX:+UseTransparentHugePages"));
+        }
+
+        List<String> command() {
+            String java =
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString();
+            return Stream.of(wrapper, List.of(java), heapOptions, javaOptions(), List.of(Worker.class.getName()))
+                    .flatMap(List::stream)
+                    .toList();
+        }
+    }
+
+    private static List<String> javaOptions() {
         return List.of(
-                "-Xmx" + Runtime.getRuntime().maxMemory(),
-                "-Xms64m",
-                "-Xmn48m",
                 // So that the heap's size says how much of the resident memory is its own.
                 "-XX:+AlwaysPreTouch",
                 // The JVM ends if it is refused more of this, as it may be beside a runaway.
                 "-XX:InitialCodeCacheSize=8m",
-                "-XX:+UseSerialGC",
                 "-XX:-ShrinkHeapInSteps",
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError",
@@ -109,6 +146,14 @@ public final class Worker {
         worker.obey(control);
     }
 
+    /** The store is opened for the first split, so a worker that gets none never sees its secrets. */
+    synchronized WorkerScans scans(byte[] config) {
+        if (scans == null) {
+            scans = new WorkerScans(Json.parse(config, ClusterConfig.class));
+        }
+        return scans;
+    }
+
     static void end(String reason) {
         System.err.println("The query worker ends, because " + reason + ".");
         Runtime.getRuntime().halt(FAILED);
@@ -135,6 +180,7 @@ public final class Worker {
     }
 
     private void obey(Link control) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         while (true) {
             quickAnswers.set(control.readLong());
             for (long run : control.readList(control::readLong)) {
@@ -143,7 +189,9 @@ public final class Worker {
                     session.stop(run);
                 }
             }
-            control.writeLong(memory.usedBytes()).flush();
+            control.writeLong(memory.usedBytes())
+                    .writeLong(system.getProcessCpuTime())
+                    .flush();
         }
     }
 }

@@ -11,15 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class WorkerProcess implements AutoCloseable {
 
     private final EngineLimits limits;
     private final LongSupplier quickAnswers;
+    private final Worker.Launch launch;
     private final ScanFeeds feeds = new ScanFeeds();
     private final Set<Long> toStop = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<LinkPool> ready = new CompletableFuture<>();
@@ -51,16 +53,18 @@ final class WorkerProcess implements AutoCloseable {
     private volatile @Nullable Process process;
     private volatile @Nullable Thread control;
     private volatile long usedBytes;
+    private volatile long cpuNanos;
     private volatile boolean closed;
 
-    private WorkerProcess(EngineLimits limits, LongSupplier quickAnswers) {
+    private WorkerProcess(EngineLimits limits, LongSupplier quickAnswers, Worker.Launch launch) {
+        this.launch = launch;
         this.limits = limits;
         this.quickAnswers = quickAnswers;
     }
 
     /** Returns at once. */
-    static WorkerProcess start(EngineLimits limits, LongSupplier quickAnswers) {
-        var worker = new WorkerProcess(limits, quickAnswers);
+    static WorkerProcess start(EngineLimits limits, LongSupplier quickAnswers, Worker.Launch launch) {
+        var worker = new WorkerProcess(limits, quickAnswers, launch);
         worker.parent.start();
         return worker;
     }
@@ -78,6 +82,19 @@ final class WorkerProcess implements AutoCloseable {
             throw new Link.Broken(new IOException("The worker did not start"));
         }
         return this;
+    }
+
+    boolean isReady() {
+        return ready.state() == Future.State.SUCCESS;
+    }
+
+    /** One order and its reply, once it is ready. */
+    <T> T call(Function<Link, T> exchange) {
+        return ready.join().call(exchange);
+    }
+
+    long cpuNanos() {
+        return cpuNanos;
     }
 
     boolean hasEnded() {
@@ -144,7 +161,7 @@ final class WorkerProcess implements AutoCloseable {
             }
             if (started.exitValue() != Worker.KILLED || !closed) {
                 LOG.warn(
-                        "The query worker ended with status {}. The next heavy query starts another.",
+                        "The query worker ended with status {}. The next query that needs one starts another.",
                         started.exitValue());
             }
         } catch (IOException | InterruptedException e) {
@@ -171,14 +188,11 @@ final class WorkerProcess implements AutoCloseable {
     }
 
     private Process launch() throws IOException {
+        Files.createDirectories(limits.spillDirectory());
         Path folder = Files.createDirectories(folder());
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
         removeSockets();
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(Worker.javaOptions());
-        command.add(Worker.class.getName());
-        var builder = new ProcessBuilder(command)
+        var builder = new ProcessBuilder(launch.command())
                 .directory(folder.toFile())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -218,6 +232,7 @@ final class WorkerProcess implements AutoCloseable {
                         .writeList(runs, link::writeLong)
                         .flush();
                 usedBytes = link.readLong();
+                cpuNanos = link.readLong();
                 silentSeconds.set(0);
                 ready.complete(links);
                 LockSupport.parkNanos(BEAT.toNanos());

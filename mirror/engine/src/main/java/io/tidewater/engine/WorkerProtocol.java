@@ -26,6 +26,8 @@ final class WorkerProtocol {
     enum Order {
         RUN_QUICK,
         RUN_HEAVY,
+        /** A split, which the worker reads from the store itself. */
+        RUN_SHARE,
         NEXT,
         CLOSE
     }
@@ -37,6 +39,8 @@ final class WorkerProtocol {
         STREAMING,
         /** Some of a large result follows, and none at its end. */
         BATCHES,
+        /** Those of a share follow. */
+        TOTALS,
         CLOSED,
         /** It needs more than the quick lane gives. */
         OUTGROWN,

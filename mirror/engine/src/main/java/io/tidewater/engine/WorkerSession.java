@@ -7,6 +7,8 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ColumnTotals;
+import io.tidewater.scan.split.SplitCodec;
 import io.tidewater.table.vector.ColumnVector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +70,7 @@ final class WorkerSession {
         try {
             switch (order) {
                 case RUN_QUICK, RUN_HEAVY -> start(order);
+                case RUN_SHARE -> runShare();
                 case NEXT -> next();
                 case CLOSE -> {
                     finish();
@@ -92,6 +95,29 @@ final class WorkerSession {
         }
     }
 
+    private RunningQuery begin(long id) {
+        run = id;
+        ignoredFor = Duration.ZERO;
+        query = new RunningQuery("", () -> {
+            if (stopped == id) {
+                throw new PgException(SqlState.QUERY_CANCELED, "the node has stopped the query");
+            }
+        });
+        worker.runs.put(id, this);
+        return query;
+    }
+
+    private void runShare() {
+        RunningQuery started = begin(link.readLong());
+        byte[] config = link.readBytes();
+        byte[] share = link.readBytes();
+        WorkerScans scans = worker.scans(config);
+        ColumnTotals totals =
+                worker.admission.turn(Stage.LONG, started, () -> scans.totals(SplitCodec.decode(share), started));
+        finish();
+        link.writeChoice(Reply.TOTALS).writeLong(scans.newlyFetchedBytes()).writeBytes(totals.encode());
+    }
+
     private void start(Order lane) {
         long id = link.readLong();
         String user = link.readString();
@@ -100,20 +126,13 @@ final class WorkerSession {
         List<FedSource> sources = IntStream.range(0, estimates.size())
                 .mapToObj(scan -> new FedSource(worker.node, id, scan, estimates.get(scan)))
                 .toList();
-        run = id;
-        ignoredFor = Duration.ZERO;
-        var started = new RunningQuery("", () -> {
-            if (stopped == id) {
-                throw new PgException(SqlState.QUERY_CANCELED, "the node has stopped the query");
-            }
-        });
-        query = started;
+        RunningQuery started = begin(id);
         boolean joinedOthers = worker.admission.running() > 0;
         long number = worker.starts.incrementAndGet();
         long began = System.nanoTime();
         isCrowded = () -> (joinedOthers || worker.starts.get() > number) && worker.memory.wasTightSince(began);
         worker.memory.reclaim();
-        worker.runs.put(id, this);
+
         long bytesBefore = lane == Order.RUN_HEAVY ? worker.heavy.measure() : 0;
         Outcome outcome = lane == Order.RUN_QUICK
                 ? worker.admission.trial(

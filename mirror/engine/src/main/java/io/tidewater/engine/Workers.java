@@ -6,9 +6,6 @@ import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
 import io.tidewater.engine.WorkerProtocol.Order;
 import io.tidewater.scan.Scan;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,11 +35,7 @@ final class Workers implements AutoCloseable {
     Workers(EngineLimits limits, LongSupplier quickAnswers, Metrics metrics) {
         this.limits = limits;
         this.quickAnswers = quickAnswers;
-        try {
-            Files.createDirectories(limits.spillDirectory());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+
         starts = metrics.counter("worker_starts");
         metrics.watch(
                 Gauges.WORKER_PID,
@@ -57,7 +50,7 @@ final class Workers implements AutoCloseable {
         }
         WorkerProcess worker = current;
         if (worker == null || worker.hasEnded()) {
-            worker = WorkerProcess.start(limits, quickAnswers);
+            worker = WorkerProcess.start(limits, quickAnswers, Worker.Launch.forQueries());
             current = worker;
             starts.increment();
         }

@@ -12,7 +12,7 @@ import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
-import io.tidewater.engine.spread.RemoteWorker;
+import io.tidewater.engine.spread.PeerShares;
 import io.tidewater.follow.MirrorFollower;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.maintained.MaintainedQueries;
@@ -77,7 +77,7 @@ public final class QueryNode implements Node {
                 shapes,
                 users,
                 Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE));
-        peerPort.offer(RemoteWorker.GREETING, (in, out) -> RemoteWorker.answer(in, out, backend.shareWorker()));
+        peerPort.offer(PeerShares.GREETING, (in, out) -> PeerShares.answer(in, out, backend.shareRunner()));
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port())
                         .withTls(Tls.forUsers(context))

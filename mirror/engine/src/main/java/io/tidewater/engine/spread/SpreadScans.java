@@ -7,6 +7,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
 import io.tidewater.base.Threads;
 import io.tidewater.engine.EngineLimits;
+import io.tidewater.engine.ShareWorker;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.PartialAggregate;
@@ -52,11 +53,11 @@ public final class SpreadScans {
 
     private record Share(Split split, CompletableFuture<ColumnTotals> totals) {}
 
-    private final LocalWorker local;
-    private final List<Worker> peers;
+    private final LocalShares local;
+    private final List<ShareRunner> peers;
     private final Environment environment;
 
-    public SpreadScans(LocalWorker local, List<Worker> peers, Environment environment) {
+    public SpreadScans(LocalShares local, List<ShareRunner> peers, Environment environment) {
         this.local = local;
         this.peers = peers;
         this.environment = environment;
@@ -69,20 +70,20 @@ public final class SpreadScans {
         // More than a heavy query gets, since a share often waits for the store, and runs at a low priority.
         int threads = EngineLimits.of(context).heavyThreads() + 2;
         return new SpreadScans(
-                new LocalWorker(
+                new LocalShares(
                         runner,
-                        new ShareProcess(context, threads),
+                        new ShareWorker(context, threads),
                         context.metrics().counter("scan_shares"),
                         threads),
                 context.config().nodes(Role.QUERY).stream()
                         .filter(node -> !node.name().equals(context.self().name()))
-                        .<Worker>map(node -> new RemoteWorker(node, tls.get(), environment))
+                        .<ShareRunner>map(node -> new PeerShares(node, tls.get(), environment))
                         .toList(),
                 environment);
     }
 
     /** What runs the shares that peers send. */
-    public Worker local() {
+    public ShareRunner local() {
         return local;
     }
 
@@ -130,7 +131,7 @@ public final class SpreadScans {
             ended = CompletableFuture.allOf(shares.stream().map(Share::totals).toArray(CompletableFuture[]::new));
         }
 
-        void workHere(Worker here) {
+        void workHere(ShareRunner here) {
             for (Share share; !ended.isDone() && (share = next(false)) != null; ) {
                 try {
                     run(share, here);
@@ -142,7 +143,7 @@ public final class SpreadScans {
             }
         }
 
-        void workOn(Worker peer) {
+        void workOn(ShareRunner peer) {
             try {
                 for (Share share; !ended.isDone() && (share = next(true)) != null; ) {
                     run(share, peer);
@@ -160,7 +161,7 @@ public final class SpreadScans {
             return share != null || forPeer ? share : givenAway.poll();
         }
 
-        private void run(Share share, Worker worker) {
+        private void run(Share share, ShareRunner worker) {
             Cancellation unwanted = () -> {
                 if (ended.isDone() || share.totals.isDone()) {
                     throw new CancellationException();

@@ -5,8 +5,8 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.duckdb.CLibrary;
+import io.tidewater.engine.spread.ShareRunner;
 import io.tidewater.engine.spread.SpreadScans;
-import io.tidewater.engine.spread.Worker;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
 import io.tidewater.maintained.MaintainedQueries;
@@ -54,7 +54,7 @@ public final class QueryBackend implements Backend {
         context.metrics().watch("connections", shared.activity()::connections);
     }
 
-    public Worker shareWorker() {
+    public ShareRunner shareRunner() {
         return spread.local();
     }
 

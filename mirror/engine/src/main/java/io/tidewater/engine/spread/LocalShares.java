@@ -2,6 +2,7 @@ package io.tidewater.engine.spread;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
+import io.tidewater.engine.ShareWorker;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.run.SplitRunner;
@@ -12,17 +13,17 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** Runs only a few shares at once, whichever nodes they come from: in a process apart, or else on their callers' threads. */
-public final class LocalWorker implements Worker {
+public final class LocalShares implements ShareRunner {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
     private final Supplier<Optional<SplitRunner>> runner;
-    private final ShareProcess process;
+    private final ShareWorker process;
     private final Counter shares;
     private final int threads;
     private final Semaphore places;
 
     /** @param runner empty while the node loads the mirror's logs */
-    LocalWorker(Supplier<Optional<SplitRunner>> runner, ShareProcess process, Counter shares, int threads) {
+    LocalShares(Supplier<Optional<SplitRunner>> runner, ShareWorker process, Counter shares, int threads) {
         this.shares = shares;
         this.runner = runner;
         this.process = process;
@@ -44,7 +45,7 @@ public final class LocalWorker implements Worker {
     }
 
     /** For this node's own scans, which go on if it starts to load the mirror's logs again. */
-    Worker through(SplitRunner loaded) {
+    ShareRunner through(SplitRunner loaded) {
         return (share, cancellation) -> totals(loaded, share, cancellation);
     }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 
 /** Another query node, which is sent each share on a connection of its own to its peer port. */
-public record RemoteWorker(NodeSpec node, SSLContext tls, Environment environment) implements Worker {
+public record PeerShares(NodeSpec node, SSLContext tls, Environment environment) implements ShareRunner {
     /** The first byte of such a connection. It changes with the form or meaning of a split. */
     public static final int GREETING = 0x80;
 
@@ -42,12 +42,12 @@ public record RemoteWorker(NodeSpec node, SSLContext tls, Environment environmen
     }
 
     /** The other end, once the greeting has been read. A failure only ends the connection, and the caller then meets it itself. */
-    public static void answer(InputStream in, OutputStream out, Worker local) throws IOException {
+    public static void answer(InputStream in, OutputStream out, ShareRunner local) throws IOException {
         try {
             write(
                     out,
                     local.totals(SplitCodec.decode(read(in)), Cancellation.NONE).encode());
-        } catch (ReadException | LocalWorker.NotLoadedException e) {
+        } catch (ReadException | LocalShares.NotLoadedException e) {
             throw new IOException("Cannot run a peer's share", e);
         }
     }

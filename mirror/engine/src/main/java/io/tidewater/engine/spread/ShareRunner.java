@@ -6,6 +6,6 @@ import io.tidewater.scan.split.Split;
 
 /** A query node, this one or another, that works out a share's totals. */
 @FunctionalInterface
-public interface Worker {
+public interface ShareRunner {
     ColumnTotals totals(Split share, Cancellation cancellation);
 }
