@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's work for a statement or a shape. Code at any depth says what it is about to allocate and how long it has
- * computed, and is ended there if the {@link HeapBudget} has no room or the work is no longer wanted. Outside {@link #run}
+ * computed, and is ended there if the {@link MemoryAccount} has no room or the work is no longer wanted. Outside {@link #run}
  * nothing is counted.
  *
  * <p>Charges form a stack: they last until the work ends, unless something around them goes {@linkplain #backTo back}.
@@ -51,7 +51,7 @@ public final class Work {
 
     /**
      * @param checkWanted what it throws ends the task, and is thrown here
-     * @throws HeapBudget.Exhausted if a charge is refused
+     * @throws MemoryAccount.Exhausted if a charge is refused
      */
     public static <T extends @Nullable Object> T run(Runnable checkWanted, Supplier<T> task) {
         var work = new Work(checkWanted);
@@ -60,7 +60,7 @@ public final class Work {
         } catch (Ended e) {
             throw e.reason;
         } finally {
-            HeapBudget.OF_PROCESS.giveBack(work.taken);
+            MemoryAccount.STATEMENTS.giveBack(work.taken);
         }
     }
 
@@ -137,7 +137,7 @@ public final class Work {
         });
     }
 
-    /** For a shortcut. Empty if it gives null, or the budget cannot {@linkplain HeapBudget#trySpare spare} what it needs. */
+    /** For a shortcut. Empty if it gives null, or the budget cannot {@linkplain MemoryAccount#trySpare spare} what it needs. */
     public static <T> Optional<T> ifAffordable(Supplier<@Nullable T> shortcut) {
         if (!CURRENT.isBound()) {
             return Optional.ofNullable(shortcut.get());
@@ -150,7 +150,7 @@ public final class Work {
         try {
             result = shortcut.get();
         } catch (Ended e) {
-            if (!(e.reason instanceof HeapBudget.Exhausted)) {
+            if (!(e.reason instanceof MemoryAccount.Exhausted)) {
                 throw e;
             }
         } finally {
@@ -171,7 +171,7 @@ public final class Work {
         var kept = new AtomicLong(work.taken);
         work.taken = 0;
         work.held = 0;
-        return () -> HeapBudget.OF_PROCESS.giveBack(kept.getAndSet(0));
+        return () -> MemoryAccount.STATEMENTS.giveBack(kept.getAndSet(0));
     }
 
     /** Returns within a class's initializer, which any work may be the first to need. If that fails, the class is lost for good. */
@@ -186,8 +186,8 @@ public final class Work {
         long wanted = LongMath.saturatedAdd(held, bytes);
         if (wanted - FREE_BYTES > taken) {
             long more = Math.max(wanted - FREE_BYTES - taken, GRAIN_BYTES);
-            if (!(optional ? HeapBudget.OF_PROCESS.trySpare(more) : HeapBudget.OF_PROCESS.tryTake(more))) {
-                end(new HeapBudget.Exhausted());
+            if (!(optional ? MemoryAccount.STATEMENTS.trySpare(more) : MemoryAccount.STATEMENTS.tryTake(more))) {
+                end(new MemoryAccount.Exhausted());
                 return;
             }
             taken += more;
@@ -199,7 +199,7 @@ public final class Work {
         held = Math.clamp(bytes, 0, held);
         long spare = taken - Math.max(0, held - FREE_BYTES);
         if (spare > GRAIN_BYTES) {
-            HeapBudget.OF_PROCESS.giveBack(spare);
+            MemoryAccount.STATEMENTS.giveBack(spare);
             taken -= spare;
         }
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class WorkTest {
     private static final long MB = 1 << 20;
 
-    private final HeapBudget budget = HeapBudget.OF_PROCESS;
+    private final MemoryAccount budget = MemoryAccount.STATEMENTS;
     private final long usualLimit = budget.limitBytes();
 
     @BeforeEach
@@ -32,7 +32,7 @@ class WorkTest {
             return Work.keep();
         });
 
-        assertThatThrownBy(() -> Work.run(() -> {}, () -> charged(MB))).isInstanceOf(HeapBudget.Exhausted.class);
+        assertThatThrownBy(() -> Work.run(() -> {}, () -> charged(MB))).isInstanceOf(MemoryAccount.Exhausted.class);
         assertThat(Work.run(() -> {}, () -> charged(Work.FREE_BYTES))).isTrue();
 
         release.run();
@@ -94,7 +94,7 @@ class WorkTest {
         }
 
         assertThatThrownBy(() -> Work.run(() -> {}, () -> Table.FILLED && charged(40 * MB)))
-                .isInstanceOf(HeapBudget.Exhausted.class);
+                .isInstanceOf(MemoryAccount.Exhausted.class);
         assertThat(Table.FILLED).isTrue();
     }
 

@@ -1,13 +1,12 @@
 package io.tidewater.engine;
 
 import com.google.common.base.Suppliers;
-import io.tidewater.base.HeapBudget;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.engine.RunningQuery.Stage;
 import io.tidewater.engine.WorkerProtocol.Order;
-import io.tidewater.engine.duckdb.StringMemory;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import java.util.List;
@@ -57,7 +56,7 @@ public final class QueryEngine implements AutoCloseable {
     private final LongAdder quickRunsInWorker = new LongAdder();
 
     public QueryEngine(EngineLimits limits, Metrics metrics) {
-        StringMemory.limitTo(limits.stringBytes());
+        MemoryAccount.STRINGS.limitTo(limits.stringBytes());
         quick = Lane.quick(limits.quickBytes());
         caps = new StringCaps(limits.stringBytes(), quick);
         workers = new Workers(limits, quickAnswers::sum, metrics);
@@ -67,8 +66,10 @@ public final class QueryEngine implements AutoCloseable {
         metrics.watch("queries_running", admission::running);
         metrics.watch("queries_queued", admission::queued);
         metrics.watch("heavy_queries_total", heavyRuns::sum);
-        metrics.watch("engine_memory_bytes", () -> quick.usedBytes() + StringMemory.usedBytes() + workers.usedBytes());
-        metrics.watch("statement_memory_bytes", HeapBudget.OF_PROCESS::usedBytes);
+        metrics.watch(
+                "engine_memory_bytes",
+                () -> quick.usedBytes() + MemoryAccount.STRINGS.usedBytes() + workers.usedBytes());
+        metrics.watch("statement_memory_bytes", MemoryAccount.STATEMENTS::usedBytes);
         metrics.watch("quick_queries_in_worker_total", quickRunsInWorker::sum);
         metrics.watch("result_cache_hits_total", results::hits);
     }
@@ -77,7 +78,7 @@ public final class QueryEngine implements AutoCloseable {
     public static <T extends @Nullable Object> T work(Cancellation client, Supplier<T> task) {
         try {
             return Work.run(client::check, task);
-        } catch (HeapBudget.Exhausted e) {
+        } catch (MemoryAccount.Exhausted e) {
             throw Failures.outOfHeap();
         }
     }

@@ -1,19 +1,18 @@
 package io.tidewater.engine;
 
-import io.tidewater.base.HeapBudget;
+import io.tidewater.base.MemoryAccount;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The part of the {@link HeapBudget} for results that wait for their clients. Its last quarter is kept for users who hold little of it. */
+/** The part of the {@link MemoryAccount#STATEMENTS} for results that wait for their clients. Its last quarter is kept for users who hold little of it. */
 final class UnsentResults {
-    private final long limit;
+    private final MemoryAccount memory;
     private final Map<String, Long> byUser = new HashMap<>();
-    private long total;
 
     UnsentResults(long limit) {
-        this.limit = limit;
+        memory = MemoryAccount.STATEMENTS.part(limit);
     }
 
     /** Counts a result until the returned action is run. */
@@ -26,8 +25,9 @@ final class UnsentResults {
             return Optional.of(() -> {});
         }
         synchronized (this) {
+            long limit = memory.limitBytes();
             boolean modest = byUser.getOrDefault(user, 0L) < limit / 16;
-            if (total + bytes > (modest ? limit : limit - limit / 4) || !HeapBudget.OF_PROCESS.tryTake(bytes)) {
+            if (!memory.tryTakeLeaving(bytes, modest ? 0 : limit / 4)) {
                 return Optional.empty();
             }
             add(user, bytes);
@@ -36,13 +36,13 @@ final class UnsentResults {
         return Optional.of(() -> {
             if (open.getAndSet(false)) {
                 add(user, -bytes);
-                HeapBudget.OF_PROCESS.giveBack(bytes);
+                memory.giveBack(bytes);
             }
         });
     }
 
     private synchronized void add(String user, long bytes) {
-        total += bytes;
+
         byUser.merge(user, bytes, Long::sum);
         byUser.remove(user, 0L);
     }

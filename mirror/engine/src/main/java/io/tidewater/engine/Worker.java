@@ -2,11 +2,10 @@ package io.tidewater.engine;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.HeapBudget;
 import io.tidewater.base.Json;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Processes;
 import io.tidewater.dialect.collation.Collation;
-import io.tidewater.engine.duckdb.StringMemory;
 import io.tidewater.engine.duckdb.ThisProcess;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.io.IOException;
@@ -54,9 +53,9 @@ public final class Worker {
 
     private Worker(EngineLimits limits, LinkPool node) {
         this.node = node;
-        StringMemory.limitTo(limits.stringBytes());
+        MemoryAccount.STRINGS.limitTo(limits.stringBytes());
         // It has no caches.
-        HeapBudget.OF_PROCESS.limitTo(Runtime.getRuntime().maxMemory() / 2);
+        MemoryAccount.STATEMENTS.limitTo(Runtime.getRuntime().maxMemory() / 2);
         CompletableFuture<Lane> other = CompletableFuture.supplyAsync(() -> Lane.quick(limits.workerQuickBytes()));
         heavy = Lane.heavy(limits);
         quick = other.join();

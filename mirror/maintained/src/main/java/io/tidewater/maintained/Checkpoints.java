@@ -1,7 +1,7 @@
 package io.tidewater.maintained;
 
 import io.tidewater.base.Environment;
-import io.tidewater.base.HeapBudget;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Position;
 import io.tidewater.base.Work;
 import io.tidewater.follow.Mirror;
@@ -113,11 +113,11 @@ final class Checkpoints {
                 Math.max(1 + heapBytes / HEAP_PER_PERIOD, at.position().equals(written) ? PERIODS_WHILE_IDLE : 1);
         boolean due = whole ? written == null || period / spacing != writtenPeriod / spacing : period != writtenPeriod;
         // Its bytes take less than the state does, even while their array grows.
-        if (due && heapBytes <= MAX_HEAP && writing.isDone() && HeapBudget.OF_PROCESS.trySpare(heapBytes)) {
+        if (due && heapBytes <= MAX_HEAP && writing.isDone() && MemoryAccount.STATEMENTS.trySpare(heapBytes)) {
             written = whole ? at.position() : null;
             writtenPeriod = period;
             writing = CompletableFuture.runAsync(() -> replace(name(period, whole), state, at), environment.io())
-                    .whenComplete((_, _) -> HeapBudget.OF_PROCESS.giveBack(heapBytes));
+                    .whenComplete((_, _) -> MemoryAccount.STATEMENTS.giveBack(heapBytes));
         }
     }
 

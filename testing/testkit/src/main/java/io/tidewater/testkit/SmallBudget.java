@@ -1,21 +1,21 @@
 package io.tidewater.testkit;
 
-import io.tidewater.base.HeapBudget;
+import io.tidewater.base.MemoryAccount;
 
 /** Leaves this process's statements only so much heap, until it is closed. */
 public final class SmallBudget implements AutoCloseable {
-    private final long usualBytes = HeapBudget.OF_PROCESS.limitBytes();
+    private final long usualBytes = MemoryAccount.STATEMENTS.limitBytes();
 
     public SmallBudget(long bytes) {
-        HeapBudget.OF_PROCESS.limitTo(bytes);
+        MemoryAccount.STATEMENTS.limitTo(bytes);
     }
 
     public long usedBytes() {
-        return HeapBudget.OF_PROCESS.usedBytes();
+        return MemoryAccount.STATEMENTS.usedBytes();
     }
 
     @Override
     public void close() {
-        HeapBudget.OF_PROCESS.limitTo(usualBytes);
+        MemoryAccount.STATEMENTS.limitTo(usualBytes);
     }
 }

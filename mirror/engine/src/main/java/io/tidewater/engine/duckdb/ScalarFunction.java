@@ -1,6 +1,6 @@
 package io.tidewater.engine.duckdb;
 
-import io.tidewater.base.HeapBudget;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
@@ -69,7 +69,7 @@ public record ScalarFunction(
                         new DuckVector(output, function.result, state.strings));
                 return true;
             });
-        } catch (HeapBudget.Exhausted e) {
+        } catch (MemoryAccount.Exhausted e) {
             Callbacks.setError(Api.SCALAR_FUNCTION_SET_ERROR, info, "Out of Memory Error: " + e.getMessage());
         } catch (Throwable t) {
             Callbacks.setError(Api.SCALAR_FUNCTION_SET_ERROR, info, String.valueOf(t.getMessage()));

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidewater.base.MemoryAccount;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -111,7 +112,7 @@ public final class SharedChunks implements AutoCloseable {
     @Override
     public void close() {
         arena.close();
-        StringMemory.release(reserved);
+        MemoryAccount.STRINGS.giveBack(reserved);
         if (descriptor >= 0) {
             Api.call(CLibrary.function("close").orElseThrow(), descriptor, 0);
         }
@@ -145,7 +146,7 @@ public final class SharedChunks implements AutoCloseable {
         long end = (start + bytes + ALIGNMENT - 1) & -ALIGNMENT;
         long more = end - ORDINARY_BYTES - reserved;
         if (more > 0) {
-            if (end > CAPACITY || !StringMemory.reserveShared(more)) {
+            if (end > CAPACITY || !MemoryAccount.STRINGS.tryTake(more)) {
                 throw new DuckException("Out of Memory Error: no room for a chunk of " + end + " bytes");
             }
             reserved += more;

@@ -3,23 +3,20 @@ package io.tidewater.engine.duckdb;
 import static io.tidewater.engine.duckdb.Api.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.tidewater.base.MemoryAccount;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Holds the strings that one callback last wrote, until it is called again: as long as DuckDB's own scans keep theirs.
  * The C function that hands DuckDB a string lets the exception of the memory limit escape, which ends the process.
  */
-public final class StringMemory implements Callbacks.Resource {
+final class StringMemory implements Callbacks.Resource {
     private static final int BLOCK_BYTES = 32 << 10;
 
     /** Up to this much is never refused, so that small queries do not fail because of large ones. */
     private static final int UNCOUNTED_BYTES = 256 << 10;
-
-    private static final AtomicLong USED = new AtomicLong();
-    private static volatile long limit;
 
     private final List<Long> blocks = new ArrayList<>();
     private long next;
@@ -28,15 +25,6 @@ public final class StringMemory implements Callbacks.Resource {
     private long reserved;
 
     StringMemory() {}
-
-    /** For all callbacks of this process together. */
-    public static void limitTo(long bytes) {
-        limit = bytes;
-    }
-
-    public static long usedBytes() {
-        return USED.get();
-    }
 
     /** Returns the address of the copy. */
     long copy(byte[] bytes, int start, int length) {
@@ -59,7 +47,7 @@ public final class StringMemory implements Callbacks.Resource {
     public void free() {
         blocks.forEach(Api.FREE::call);
         blocks.clear();
-        release(reserved);
+        MemoryAccount.STRINGS.giveBack(reserved);
         held = 0;
         reserved = 0;
         next = 0;
@@ -71,21 +59,8 @@ public final class StringMemory implements Callbacks.Resource {
         if (held <= UNCOUNTED_BYTES) {
             return true;
         }
-        boolean granted = reserveShared(size);
+        boolean granted = MemoryAccount.STRINGS.tryTake(size);
         reserved += granted ? size : 0;
         return granted;
-    }
-
-    /** Returns false, and counts nothing, if the limit leaves no room. */
-    static boolean reserveShared(long bytes) {
-        if (USED.addAndGet(bytes) > limit) {
-            release(bytes);
-            return false;
-        }
-        return true;
-    }
-
-    static void release(long bytes) {
-        USED.addAndGet(-bytes);
     }
 }

@@ -2,7 +2,7 @@ package io.tidewater.pgwire.server;
 
 import static com.google.common.util.concurrent.Uninterruptibles.tryAcquireUninterruptibly;
 
-import io.tidewater.base.HeapBudget;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.time.Duration;
@@ -24,20 +24,20 @@ final class MemoryBudget {
     private static final Duration POLL = Duration.ofMillis(100);
 
     private final long mostBytes;
-    private final int mostPooledKb;
+    private final long mostPooledBytes;
     private final Duration patience;
-    private final Semaphore poolKb;
+    private final MemoryAccount pool;
     private final Semaphore turns;
-    private final HeapBudget kept;
+    private final MemoryAccount kept;
     private final AtomicLong turnsEnded = new AtomicLong();
 
     MemoryBudget(long heapBytes, Duration patience) {
         this.patience = patience;
         int turnCount = Math.clamp(heapBytes / HEAP_FOR_EACH_TURN, 1, 8);
         mostBytes = heapBytes * 55 / 100;
-        mostPooledKb = kilobytes(heapBytes / 32);
-        poolKb = new Semaphore(kilobytes(heapBytes / 8));
-        kept = new HeapBudget(heapBytes / 8);
+        mostPooledBytes = heapBytes / 32;
+        pool = new MemoryAccount(heapBytes / 8);
+        kept = MemoryAccount.STATEMENTS.part(heapBytes / 8);
         turns = new Semaphore(turnCount, true);
     }
 
@@ -45,13 +45,9 @@ final class MemoryBudget {
         return new MemoryBudget(Runtime.getRuntime().maxMemory(), Duration.ofSeconds(30));
     }
 
-    private static int kilobytes(long bytes) {
-        return Math.clamp(bytes >> 10, 0, Integer.MAX_VALUE);
-    }
-
     /** One connection's part. Only its thread uses it. */
     final class Account implements AutoCloseable {
-        private int pooledKb;
+        private long pooledBytes;
         private boolean hasTurn;
         private long keptBytes;
 
@@ -68,15 +64,15 @@ final class MemoryBudget {
                                         .formatted(bytes >> 20, mostBytes >> 20))
                         .withHint("Send less at once, or give the node a larger heap.");
             }
-            if (bytes > FREE_BYTES && !hasTurn && kilobytes(bytes) > pooledKb) {
-                await(kilobytes(bytes), checkCancelled);
+            if (bytes > FREE_BYTES && !hasTurn && bytes > pooledBytes) {
+                await(bytes, checkCancelled);
             }
         }
 
-        private void await(int wantedKb, Runnable checkCancelled) {
+        private void await(long wanted, Runnable checkCancelled) {
             long seen = turnsEnded.get();
             long movedAt = System.nanoTime();
-            while (wantedKb > mostPooledKb || !poolKb.tryAcquire(wantedKb - pooledKb)) {
+            while (wanted > mostPooledBytes || !pool.tryTake(wanted - pooledBytes)) {
                 if (tryAcquireUninterruptibly(turns, POLL)) {
                     release();
                     hasTurn = true;
@@ -94,13 +90,13 @@ final class MemoryBudget {
                             .withHint("Try again.");
                 }
             }
-            pooledKb = wantedKb;
+            pooledBytes = wanted;
         }
 
         void release() {
-            if (pooledKb > 0) {
-                poolKb.release(pooledKb);
-                pooledKb = 0;
+            if (pooledBytes > 0) {
+                pool.giveBack(pooledBytes);
+                pooledBytes = 0;
             }
             if (hasTurn) {
                 hasTurn = false;
@@ -118,10 +114,7 @@ final class MemoryBudget {
             if (more > 0 && !kept.tryTake(more)) {
                 return false;
             }
-            if (more > 0 && !HeapBudget.OF_PROCESS.tryTake(more)) {
-                kept.giveBack(more);
-                return false;
-            }
+
             keptBytes += bytes;
             return true;
         }
@@ -131,7 +124,6 @@ final class MemoryBudget {
             keptBytes -= bytes;
             if (freed > 0) {
                 kept.giveBack(freed);
-                HeapBudget.OF_PROCESS.giveBack(freed);
             }
         }
 
