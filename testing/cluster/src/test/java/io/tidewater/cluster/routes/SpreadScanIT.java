@@ -45,7 +45,7 @@ class SpreadScanIT {
             load(source, random);
             compare(cluster, source, random, 6);
             try (Connection live = cluster.mirrorAfter("live", source)) {
-                assertThat(rows(live, "EXPLAIN SELECT sum(amount) FROM lines"))
+                assertThat(rows(live, "EXPLAIN SELECT sum(amount), max(big) FROM lines"))
                         .contains("Route: totals on all query nodes");
             }
             until("the node's process for shares is up", () -> gauge(cluster, "query-1", Gauges.SHARE_CPU_SECONDS) > 0);
