@@ -19,7 +19,7 @@ A table under doubt gets the `Gap` of a partition that is being copied. So chang
 
 `maker`, `looks_rebuilt`, `oids_between`, the fields `makers`, `rebuilt` and `doubtful`, and the refill on suspicion went.
 
-**Left.** A partition without a table for large values that is truncated and then unlogged for a while, before capture has looked, is served until it has been compared. A table that is rewritten unseen and then dropped leaves nothing to look at (`norDoesTheDropOfItsTable`). Only a search of each `DROP`'s text could tell, which takes quadratic time in a long script.
+**Left.** A partition without a table for large values that is truncated and then unlogged for a while, before capture has looked, is served until it has been compared. A dropped table leaves nothing to look at, so `DROP TABLE` first notes the files of the tables that its text names. One that goes with its schema, or inside a function in the language SQL, is not noted.
 
 ## Irregular tables
 

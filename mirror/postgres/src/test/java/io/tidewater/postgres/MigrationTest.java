@@ -10,7 +10,6 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -655,20 +654,20 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "The catalog keeps no trace of unseen DDL once later DDL has undone it", failsWith = "gone")
-    void norDoesTheDropOfItsTable() {
+    void theDropOfATableDoesNotHideItsUnseenRewrite() {
         rig.sql(
                 "CREATE TABLE gone (id int PRIMARY KEY, c int); INSERT INTO gone VALUES (1, 1); CREATE TABLE other (id int)");
+        rig.sql("CREATE TABLE sound AS TABLE gone");
         rig.start();
         rig.stopCaptureButKeepItsDisk();
         rig.unannounced("ALTER TABLE gone ALTER c TYPE int USING c * 100");
         rig.sql("INSERT INTO other VALUES (1)");
         long inserted = rig.endOfLog();
-        rig.sql("DROP TABLE gone");
+        rig.sql("DROP TABLE IF EXISTS sound, public.gone");
         rig.startCapture();
         rig.assertMirrored();
 
-        assertThat(readableAt(inserted)).containsExactly("other");
+        assertThat(readableAt(inserted)).containsExactlyInAnyOrder("other", "sound");
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -165,7 +166,15 @@ final class UnseenDdl {
             }
             if (!putOff.containsKey(oid)) {
                 compare(table.get(), now);
-            } else if (now != null) {
+            } else if (now == null) {
+                catalog.unexplainedFiles()
+                        .foundAtDrop(
+                                table.get(),
+                                withOtherFiles(
+                                        table.get().source(),
+                                        receipts.seenByAwaitedDdl(leaves, endOfCommit),
+                                        endOfCommit));
+            } else {
                 now.unexplainedDamage(
                                 table.get().source(),
                                 awaited.keySet(),
@@ -178,23 +187,29 @@ final class UnseenDdl {
         }
     }
 
-    /** If DDL that is on its way still found a leaf's file or its table for large values, nothing was rewritten before it. */
     private void suspectRewrite(MirroredTable table, Outline now, long endOfCommit) {
         SourceTable known = table.source();
-        Map<Long, Long> replaced = catalog.files().replaced(known.leaves(), now.files());
-        Set<Long> suspect = UnexplainedFiles.suspects(replaced.keySet(), known, now.ties(), now.redefines(known));
-        if (suspect.isEmpty()) {
-            return;
+        Set<Long> replaced = catalog.files().replaced(known.leaves(), now.files());
+        boolean redefined = now.redefines(known);
+        Set<Long> suspect = UnexplainedFiles.suspects(replaced, known, now.ties(), redefined);
+        catalog.unexplainedFiles()
+                .found(table, withOtherFiles(known, suspect, endOfCommit), known, now.ties(), redefined);
+    }
+
+    /** If DDL that is on its way still found a leaf's file or its table for large values, nothing was rewritten before it. */
+    private Set<Long> withOtherFiles(SourceTable known, Set<Long> leaves, long endOfCommit) {
+        if (leaves.isEmpty()) {
+            return leaves;
         }
-        Map<Long, Long> toasts = known.ties().toasts();
+        Function<Long, List<Long>> marks = leaf -> Stream.concat(
+                        Stream.of(catalog.files().of(leaf)),
+                        Stream.ofNullable(known.ties().toasts().get(leaf)))
+                .toList();
         Set<Long> found = receipts.foundByAwaitedDdl(
-                Stream.concat(replaced.values().stream(), toasts.values().stream())
-                        .toList(),
-                endOfCommit);
-        Set<Long> unexplained = suspect.stream()
-                .filter(leaf -> !found.contains(replaced.get(leaf)) && !found.contains(toasts.getOrDefault(leaf, 0L)))
+                leaves.stream().map(marks).flatMap(List::stream).toList(), endOfCommit);
+        return leaves.stream()
+                .filter(leaf -> Collections.disjoint(marks.apply(leaf), found))
                 .collect(Collectors.toSet());
-        catalog.unexplainedFiles().found(table, unexplained, known, now.ties(), now.redefines(known));
     }
 
     private Optional<MirroredTable> known(long oid) {
@@ -225,8 +240,7 @@ final class UnseenDdl {
             onDamage.accept(table, damage.get());
             return;
         }
-        Set<Long> replaced =
-                catalog.files().replaced(known.leaves(), now.files()).keySet();
+        Set<Long> replaced = catalog.files().replaced(known.leaves(), now.files());
         catalog.noteFiles(now.files());
         catalog.unexplainedFiles().found(table, replaced, known, now.ties(), now.redefines(known));
     }

@@ -132,6 +132,13 @@ public final class Receipts implements AutoCloseable {
                 WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", files, streamedThrough);
     }
 
+    /** Those of these leaves whose files it has told of. */
+    public Set<Long> seenByAwaitedDdl(Collection<Long> leaves, long streamedThrough) {
+        return awaitedAmong("""
+                SELECT place - '0/0', relation FROM @mirror@.receipts
+                WHERE files <> '{}' AND relation = ANY (?::bigint[])""", leaves, streamedThrough);
+    }
+
     /** Whether it wrote each of these columns of a table, by number, or for relation 0 each of these labels. */
     public boolean awaitedDdlWrote(long relation, Collection<Long> parts, long streamedThrough) {
         return parts.isEmpty()

@@ -184,9 +184,7 @@ public final class InPlaceDdl {
         Set<Long> moved = new HashSet<>();
         attached.forEach(table -> moved.addAll(table.source().leaves()));
         boolean usurps = !now.hasNameOf(before.source()) && catalog.isUsedName(now);
-        Set<Long> replaced = catalog.files()
-                .replaced(before.source().leaves(), notice.files())
-                .keySet();
+        Set<Long> replaced = catalog.files().replaced(before.source().leaves(), notice.files());
         Optional<SchemaPlan.Keep> kept =
                 catalog.describe(notice, moved, Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of()));
         writtenLeaves.addAll(moved);

@@ -3,6 +3,7 @@ package io.tidewater.postgres.schema;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -19,6 +20,10 @@ public final class LeafFiles {
         return Map.copyOf(files);
     }
 
+    public long of(long leaf) {
+        return Objects.requireNonNull(files.get(leaf));
+    }
+
     public boolean knowsAll(Collection<Long> leaves) {
         return files.keySet().containsAll(leaves);
     }
@@ -28,13 +33,13 @@ public final class LeafFiles {
         return !replaced(leaves, now).isEmpty();
     }
 
-    /** By leaf, the files that those had. */
-    public Map<Long, Long> replaced(Collection<Long> leaves, Map<Long, Long> now) {
+    /** Those that have. */
+    public Set<Long> replaced(Collection<Long> leaves, Map<Long, Long> now) {
         return leaves.stream()
                 .filter(leaf -> files.containsKey(leaf)
                         && now.containsKey(leaf)
                         && !files.get(leaf).equals(now.get(leaf)))
-                .collect(Collectors.toMap(leaf -> leaf, files::get));
+                .collect(Collectors.toSet());
     }
 
     public void explain(Notice.Rewriting notice) {

@@ -59,6 +59,13 @@ public final class UnexplainedFiles {
         catalog.doubt(table, closed);
     }
 
+    /** Nothing can be compared any more, so these leaves stay closed until the stream brings the table's drop. */
+    public void foundAtDrop(MirroredTable table, Set<Long> leaves) {
+        if (!leaves.isEmpty()) {
+            catalog.doubt(table, leaves);
+        }
+    }
+
     /** Those of the leaves with new files whose rows may have changed. */
     public static Set<Long> suspects(Set<Long> leaves, SourceTable known, LogTies now, boolean redefined) {
         return leaves.stream()
