@@ -1,0 +1,33 @@
+# The source's roles, privileges and policies
+
+**Problem.** A grant by name opened every tenant's rows of a table with row security, and each swap of a table by dbt ended the grants on it. Both were seen on a real cluster.
+The mirror had to learn who may read what, with two demands that pull apart: a revocation must reach old positions, and rows that commit with a stricter rule must never be read under the older one.
+
+## How the record travels
+
+| option | verdict |
+|---|---|
+| Each event trigger writes the new state to the log. | `GRANT` names no object, roles fire no trigger, and overlapping transactions see stale catalogs. It needs a poll besides, and a rule for which of the two is newer. |
+| A poll writes to the log, as for other facts, and triggers close the tables that they touch until it has. | Two states for readers to know, and a backlog in the log delays each revocation by its length. |
+| Objects of their own in the store. | Independent of capture's lag, but it needs its own fencing, cleanup and rule for restores. |
+| A look at the catalog before each batch. | Covers roles too, but reads whole catalogs four times a second. |
+| **Looks are handed to the decoder in process. A notice only makes its commit wait for a look that sees it.** | Chosen. One source of truth, fenced by the metalog, and ahead of any backlog. One look covers every transaction before it, so a migration of many grants costs few. |
+
+What is left: a change of roles alone takes a poll, and nothing arrives while capture publishes nothing.
+
+Old positions have tables that the source has dropped, and `applied` would lose each swapped model for one round of apply. So a dropped table keeps its last entry. A `REVOKE` and a `DROP`
+between two looks would leave a rule that is too wide, so any DDL that can narrow access ends all such entries.
+
+## Users that are not `--as-source`
+
+They need no privilege at the source on an ordinary table, since existing users have none. On a restricted one they need the role's `SELECT` too: a policy `TO PUBLIC` often counts on it.
+A user without a role is refused column privileges as well as row security. Otherwise dropping a role would widen what its user reads. For the same reason a table stays restricted after its last column privilege goes.
+
+## Settings on the hot path
+
+Each `SET` used to copy and parse all settings, and gave the session a new meaning, so that its prepared statements were looked up again. The role and an application's own settings are now kept apart, and change
+neither. A translation depends on the role, the record and `row_security`. Values of settings are parameters of it.
+
+## Figures
+
+FIGURES

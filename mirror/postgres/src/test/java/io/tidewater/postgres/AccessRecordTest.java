@@ -1,0 +1,143 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.RelationAccess;
+import io.tidewater.table.access.RoleRights;
+import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.testkit.Eventually;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What capture records of the source's roles, privileges and policies, and when. */
+class AccessRecordTest extends OnEachVersion {
+    private static final String SECURED = """
+            CREATE TABLE t (id int PRIMARY KEY, secret text); ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY p ON t USING (id > 1); GRANT SELECT ON t TO PUBLIC""";
+
+    @Test
+    void rolesHaveTheRightsThatPostgresGivesThem() {
+        rig.start();
+        rig.sql("""
+                CREATE ROLE ar_top; CREATE ROLE ar_middle NOINHERIT IN ROLE ar_top; CREATE ROLE ar_low CONNECTION LIMIT 3 IN ROLE ar_middle;
+                CREATE ROLE ar_boss; ALTER ROLE ar_low SET app.region = 'north';
+                DO $$ BEGIN
+                  EXECUTE format('ALTER DATABASE %I OWNER TO ar_boss', current_database());
+                  EXECUTE format('ALTER ROLE ar_low IN DATABASE %I SET app.region = south', current_database());
+                END $$""");
+        Eventually.until("the roles are known", () -> record().role("ar_boss").isPresent());
+
+        for (String line : rig.query("""
+                SELECT concat_ws(' ', a.rolname, b.oid, pg_has_role(a.oid, b.oid, 'USAGE')::text, pg_has_role(a.oid, b.oid, 'MEMBER')::text)
+                FROM pg_roles a, pg_roles b WHERE a.rolname ~ '^(ar_|postgres)' AND b.rolname ~ '^(ar_|pg_database_owner)'""")) {
+            String[] words = line.split(" ", -1);
+            RoleRights role = record().role(words[0]).orElseThrow();
+            long other = Long.parseLong(words[1]);
+            assertThat("%s %d %s %s".formatted(role, other, role.hasPrivilegesOf(other), role.maySetRole(other)))
+                    .isEqualTo(line);
+        }
+        RoleRights low = record().role("ar_low").orElseThrow();
+        assertThat(low.role().connectionLimit()).isEqualTo(3);
+        assertThat(record().settingsOf(low.role())).containsEntry("app.region", "south");
+    }
+
+    @Test
+    void theCommitOfAStricterRuleCarriesIt() {
+        rig.sql(SECURED);
+        rig.start();
+        for (int bound = 2; bound < 8; bound++) {
+            rig.sql("INSERT INTO t VALUES (%d); ALTER POLICY p ON t USING (id > %1$d)".formatted(bound));
+            long afterCommit = rig.endOfLog();
+            rig.tick();
+            rig.caughtUp();
+            assertThat(condition(rig.at(afterCommit)).flatMap(SourceView.Definition::query))
+                    .contains("(id > %d)".formatted(bound));
+        }
+    }
+
+    @Test
+    void aLockLeavesAnUnchangedPolicyInForceAndANewOneUnknown() throws SQLException, IOException {
+        rig.sql(SECURED, "CREATE TABLE other (id int PRIMARY KEY)");
+        rig.start();
+        rig.stopCapture();
+        rig.sql("CREATE POLICY q ON t AS RESTRICTIVE USING (id IN (TABLE other))");
+        try (Connection migration = rig.connect()) {
+            migration.setAutoCommit(false);
+            migration.createStatement().execute("LOCK TABLE t, other");
+            rig.startCapture();
+            Eventually.until("the new policy is listed", () -> policies(rig.published()).size() == 2);
+
+            assertThat(policies(rig.published()))
+                    .map(policy -> policy.condition().isPresent())
+                    .containsExactly(true, false);
+        }
+        Eventually.until(
+                "it is printed", () -> policies(rig.published()).getLast().condition().isPresent());
+    }
+
+    @Test
+    void aPolicyThatReadsAnExcludedColumnKeepsItsTextAtTheSource() {
+        rig.sql(SECURED, "ALTER POLICY p ON t USING (secret <> 'hunter2')");
+        rig.set("source.exclude_columns", "public.t.secret");
+        rig.start();
+
+        assertThat(condition(rig.published()).orElseThrow().omission().orElseThrow()).contains("t.secret");
+        assertThat(rig.published().database().toString()).doesNotContain("hunter2");
+    }
+
+    @Test
+    void aDroppedTableKeepsItsRuleUnlessAccessWasNarrowedUnseen() throws IOException {
+        rig.sql("CREATE TABLE kept (id int); CREATE TABLE revoked (id int); GRANT SELECT ON kept, revoked TO PUBLIC");
+        rig.start();
+        long kept = oid(rig.published(), "kept");
+        long revoked = oid(rig.published(), "revoked");
+        rig.sql("DROP TABLE kept", "GRANT USAGE ON SCHEMA public TO PUBLIC");
+        rig.caughtUp();
+        assertThat(record().relation(kept)).isPresent();
+
+        rig.stopCapture();
+        rig.sql("REVOKE SELECT ON revoked FROM PUBLIC; INSERT INTO revoked VALUES (1)", "DROP TABLE revoked");
+        rig.startCapture();
+        rig.caughtUp();
+        assertThat(record().relation(revoked)).isEmpty();
+    }
+
+    @Test
+    void aRestoredDatabasesRecordKnowsNoTableOfOlderPositions() throws SQLException, IOException {
+        rig.sql(SECURED);
+        rig.start();
+        Snapshot before = rig.published();
+        rig.stopCapture();
+        rig.reloadFromDump();
+        rig.start();
+
+        long now = oid(rig.settled(), "t");
+        assertThat(record().about(rig.published().database()).relation(now)).isPresent();
+        assertThat(record().about(before.database()).relation(now)).isEmpty();
+    }
+
+    private SourceAccess record() {
+        return SourceAccess.of(rig.published().database());
+    }
+
+    private static long oid(Snapshot snapshot, String table) {
+        return SourceView.oidOf(MirrorRig.table(snapshot, table)).orElseThrow();
+    }
+
+    private static List<RelationAccess.Policy> policies(Snapshot snapshot) {
+        return SourceAccess.of(snapshot.database())
+                .relation(oid(snapshot, "t"))
+                .orElseThrow()
+                .policies();
+    }
+
+    private static Optional<SourceView.Definition> condition(Snapshot snapshot) {
+        return policies(snapshot).getFirst().condition();
+    }
+}
