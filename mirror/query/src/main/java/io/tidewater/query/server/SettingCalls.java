@@ -20,8 +20,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@code SELECT} of nothing but {@code set_config} calls on literals and parameters, as a pool sends before each tenant's
- * query. It needs no translation and no read. Any other form is left to the translator, which gives the same answers.
+ * A {@code SELECT} of nothing but calls of {@code set_config} and {@code current_setting} on literals and parameters, as a pool
+ * sends before each tenant's query. It needs no translation and no read. Any other form is left to the translator, which gives the same answers.
  */
 final class SettingCalls implements Statement {
     private static final Set<PgType> TEXTS = Set.of(PgType.TEXT, PgType.VARCHAR);
@@ -30,19 +30,26 @@ final class SettingCalls implements Statement {
 
     private interface Argument extends Function<Values, @Nullable String> {}
 
-    /** @param local gives {@code t} for true */
-    private record Call(Field field, Argument name, Argument value, Argument local) {}
+    private sealed interface Call {
+        /** @param local gives {@code t} for true */
+        record SetConfig(Argument name, Argument value, Argument local) implements Call {}
+
+        /** Of the role or one of the application's own settings. Others may depend on a read. */
+        record CurrentSetting(String name, boolean missingOk) implements Call {}
+    }
+
+    private record Item(Field field, Call call) {}
 
     private final SessionSettings settings;
     private final Runnable settleDefaults;
-    private final List<Call> calls;
+    private final List<Item> items;
     private final List<PgType> parameterTypes;
 
     private SettingCalls(
-            SessionSettings settings, Runnable settleDefaults, List<Call> calls, List<PgType> parameterTypes) {
+            SessionSettings settings, Runnable settleDefaults, List<Item> items, List<PgType> parameterTypes) {
         this.settings = settings;
         this.settleDefaults = settleDefaults;
-        this.calls = calls;
+        this.items = items;
         this.parameterTypes = parameterTypes;
     }
 
@@ -54,13 +61,13 @@ final class SettingCalls implements Statement {
             return Optional.empty();
         }
         Token first = start.next();
-        if (!first.isKeyword("set_config") && !first.isKeyword("pg_catalog")) {
+        if (!first.isKeyword("set_config") && !first.isKeyword("current_setting") && !first.isKeyword("pg_catalog")) {
             return Optional.empty();
         }
         var parser = new Parser(TokenCursor.of(sql), new ArrayList<>(declaredTypes));
-        return parser.calls()
+        return parser.items()
                 .filter(_ -> !parser.types.contains(PgType.UNKNOWN))
-                .map(calls -> new SettingCalls(settings, settleDefaults, calls, List.copyOf(parser.types)));
+                .map(items -> new SettingCalls(settings, settleDefaults, items, List.copyOf(parser.types)));
     }
 
     @Override
@@ -70,64 +77,95 @@ final class SettingCalls implements Statement {
 
     @Override
     public List<Field> fields() {
-        return calls.stream().map(Call::field).toList();
+        return items.stream().map(Item::field).toList();
     }
 
     @Override
     public Result execute(Values parameters) {
         List<@Nullable String> row = new ArrayList<>();
-        for (Call call : calls) {
-            String name = call.name.apply(parameters);
-            if (name == null) {
-                throw new PgException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
-            }
-            String value = call.value.apply(parameters);
-            // The answer is the default, or has half of it.
-            if (value == null || Convention.of(name).orElse(null) == Convention.DATE_STYLE) {
-                settleDefaults.run();
-            }
-            settings.set(name, value, "t".equals(call.local.apply(parameters)));
-            row.add(settings.get(name));
+        for (Item item : items) {
+            row.add(switch (item.call) {
+                case Call.SetConfig call -> set(call, parameters);
+                case Call.CurrentSetting(String name, boolean missingOk) -> {
+                    settleDefaults.run();
+                    yield missingOk ? settings.find(name).orElse(null) : settings.get(name);
+                }
+            });
         }
         return Result.Rows.ofText(List.of(row));
     }
 
+    private String set(Call.SetConfig call, Values parameters) {
+        String name = call.name.apply(parameters);
+        if (name == null) {
+            throw new PgException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+        }
+        String value = call.value.apply(parameters);
+        // The answer is the default, or has half of it.
+        if (value == null || Convention.of(name).orElse(null) == Convention.DATE_STYLE) {
+            settleDefaults.run();
+        }
+        settings.set(name, value, "t".equals(call.local.apply(parameters)));
+        return settings.get(name);
+    }
+
     /** Each method gives nothing if the text has another form. */
     private record Parser(TokenCursor tokens, List<PgType> types) {
-        Optional<List<Call>> calls() {
+        Optional<List<Item>> items() {
             tokens.expectKeyword("select");
-            List<Call> calls = new ArrayList<>();
+            List<Item> items = new ArrayList<>();
             do {
-                Optional<Call> call = call();
-                if (call.isEmpty()) {
+                Optional<Item> item = item();
+                if (item.isEmpty()) {
                     return Optional.empty();
                 }
-                calls.add(call.get());
+                items.add(item.get());
             } while (tokens.acceptSymbol(","));
-            return Optional.of(calls).filter(_ -> tokens.atEnd()).map(List::copyOf);
+            return Optional.of(items).filter(_ -> tokens.atEnd()).map(List::copyOf);
         }
 
-        private Optional<Call> call() {
-            if ((tokens.acceptKeyword("pg_catalog") && !tokens.acceptSymbol("."))
-                    || !tokens.acceptKeyword("set_config")
-                    || !tokens.acceptSymbol("(")) {
+        private Optional<Item> item() {
+            if (tokens.acceptKeyword("pg_catalog") && !tokens.acceptSymbol(".")) {
                 return Optional.empty();
             }
-            return before(",", text())
-                    .flatMap(name -> before(",", text())
-                            .flatMap(value -> before(")", truth())
-                                    .flatMap(local -> alias().map(alias ->
-                                            new Call(Field.of(alias, PgType.TEXT), name, value, local)))));
+            Token function = tokens.next();
+            if (function.kind() != Token.Kind.WORD || !tokens.acceptSymbol("(")) {
+                return Optional.empty();
+            }
+            Optional<Call> call = switch (function.text()) {
+                case "set_config" -> setConfig();
+                case "current_setting" -> currentSetting();
+                default -> Optional.empty();
+            };
+            return before(")", call)
+                    .flatMap(found -> alias(function.text()).map(alias -> new Item(Field.of(alias, PgType.TEXT), found)));
         }
 
-        private Optional<Argument> before(String symbol, Optional<Argument> argument) {
-            return argument.filter(_ -> tokens.acceptSymbol(symbol));
+        private Optional<Call> setConfig() {
+            return before(",", text()).flatMap(name -> before(",", text())
+                    .flatMap(value -> truth().map(local -> new Call.SetConfig(name, value, local))));
         }
 
-        private Optional<String> alias() {
+        private Optional<Call> currentSetting() {
+            Token name = tokens.next();
+            if (name.kind() != Token.Kind.STRING
+                    || !(SessionSettings.isCustom(name.text()) || name.text().equals(SessionSettings.ROLE))) {
+                return Optional.empty();
+            }
+            boolean missingOk = tokens.acceptSymbol(",");
+            return missingOk && !tokens.acceptKeyword("true")
+                    ? Optional.empty()
+                    : Optional.of(new Call.CurrentSetting(name.text(), missingOk));
+        }
+
+        private <T> Optional<T> before(String symbol, Optional<T> part) {
+            return part.filter(_ -> tokens.acceptSymbol(symbol));
+        }
+
+        private Optional<String> alias(String otherwise) {
             return tokens.acceptKeyword("as")
                     ? Optional.of(tokens.next()).filter(Token::isIdentifier).map(Token::text)
-                    : Optional.of("set_config");
+                    : Optional.of(otherwise);
         }
 
         private Optional<Argument> text() {

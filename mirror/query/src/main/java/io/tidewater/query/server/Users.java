@@ -109,17 +109,30 @@ public final class Users {
     }
 
     /** The grants, whenever asked, of the user who has this name now. It throws once that user has been removed, or
-     * may have been. */
+     * may have been. It is for one thread at a time. */
     Supplier<Grants> grantsOf(String name) {
         if (name.equals(ClusterConfig.OWNER)) {
             return () -> Grants.OWNER;
         }
         var id = trusted().user(name).orElseThrow(() -> removed(name)).id();
-        return () -> trusted()
-                .user(name)
-                .filter(user -> user.id().equals(id))
-                .orElseThrow(() -> removed(name))
-                .grants();
+        return new Supplier<>() {
+            private AccessList list = AccessList.EMPTY;
+            private Grants grants = Grants.NONE;
+
+            @Override
+            @SuppressWarnings("ReferenceEquality") // The list is one object until it changes.
+            public Grants get() {
+                AccessList now = trusted();
+                if (now != list) {
+                    grants = now.user(name)
+                            .filter(user -> user.id().equals(id))
+                            .orElseThrow(() -> removed(name))
+                            .grants();
+                    list = now;
+                }
+                return grants;
+            }
+        };
     }
 
     /** The owner first. */

@@ -133,6 +133,7 @@ public final class CatalogRows {
                         .forEach(entry -> out.add().with("oid", entry.oid()));
             case "tidewater_partial" -> new PrivilegeRows(namespace, rights).addPartialRelations(out);
             case "tidewater_closed_schemas" -> new PrivilegeRows(namespace, rights).addClosedSchemas(out);
+            case "tidewater_closed_names" -> new PrivilegeRows(namespace, rights).addClosedNames(path, out);
             case "tidewater_memberships" -> new PrivilegeRows(namespace, rights).addMemberships(out);
             case "pg_extension" -> OwnExtension.describe(out);
             case "pg_depend" -> {

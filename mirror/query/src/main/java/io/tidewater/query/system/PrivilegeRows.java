@@ -1,4 +1,8 @@
 package io.tidewater.query.system;
+import io.tidewater.pgsql.lexer.Quoting;
+import java.nio.charset.StandardCharsets;
+import com.google.common.hash.Hashing;
+import java.util.stream.Stream;
 
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Rights;
@@ -51,6 +55,28 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
                 .filter(_ -> rights.grants().asSource())
                 .ifPresent(
                         role -> role.closedSchemas().forEach(name -> out.add().with("name", name)));
+    }
+
+    /** Each usual spelling of the tables and views that the user may not read, as a digest that lists no name. */
+    @SuppressWarnings("deprecation") // It must match SQL's md5.
+    public void addClosedNames(SearchPath path, SystemRows out) {
+        Stream.concat(
+                        namespace.tables().stream().map(table -> new QualifiedName(table.namespace(), table.name())),
+                        namespace.views().all().stream()
+                                .map(view -> new QualifiedName(view.heading().namespace(), view.heading().name())))
+                .filter(name -> namespace.rule(name.schema(), name.name()).apply(rights).isPresent())
+                .flatMap(name -> spellings(name, path))
+                .forEach(spelling ->
+                        out.add().with("digest", Hashing.md5().hashString(spelling, StandardCharsets.UTF_8)));
+    }
+
+    private Stream<String> spellings(QualifiedName name, SearchPath path) {
+        Stream<String> qualified =
+                Stream.of(name.printed(), Quoting.identifier(name.schema()) + "." + Quoting.identifier(name.name()));
+        return namespace.schemaOf(name.name(), path).equals(Optional.of(name.schema()))
+                ? Stream.concat(
+                        qualified, Stream.of(Quoting.identifierIfNeeded(name.name()), Quoting.identifier(name.name())))
+                : qualified;
     }
 
     /** Of each table and view that the user may read only in part, how. */

@@ -94,6 +94,7 @@ class SourceRolesIT {
                             "SELECT a FROM d.t ORDER BY 1",
                             "SELECT * FROM d.t ORDER BY 1",
                             "SELECT count(*) FROM d.t",
+                            "SELECT has_table_privilege('invoker', 'SELECT'), has_any_column_privilege('public.invoker', 'SELECT')",
                             "SELECT * FROM d.definer ORDER BY 1",
                             "SELECT * FROM invoker ORDER BY 1",
                             "RESET ROLE")) {
@@ -117,6 +118,7 @@ class SourceRolesIT {
                 "SELECT ON d.t",
                 "SELECT (a) ON d.t",
                 "SELECT (b) ON d.t",
+                "SELECT (b) ON invoker",
                 "USAGE ON SCHEMA d",
                 "USAGE ON SCHEMA d",
                 "SELECT ON d.definer",
@@ -181,6 +183,7 @@ class SourceRolesIT {
                         .formatted(role, name, tenant, random.nextBoolean()),
                 "SELECT current_setting('%s'%s), current_setting('role'), current_user"
                         .formatted(name, pick(random, "", ", true")),
+                "SELECT current_setting('%s'%s) AS a, current_setting('role')".formatted(name, pick(random, "", ", true")),
                 "SHOW " + pick(random, "role", name),
                 "SELECT id FROM tickets ORDER BY 1",
                 "SELECT id FROM tickets ORDER BY 1",
