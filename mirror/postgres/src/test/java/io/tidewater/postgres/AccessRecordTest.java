@@ -71,14 +71,16 @@ class AccessRecordTest extends OnEachVersion {
             migration.setAutoCommit(false);
             migration.createStatement().execute("LOCK TABLE t, other");
             rig.startCapture();
-            Eventually.until("the new policy is listed", () -> policies(rig.published()).size() == 2);
+            Eventually.until(
+                    "the new policy is listed", () -> policies(rig.published()).size() == 2);
 
             assertThat(policies(rig.published()))
                     .map(policy -> policy.condition().isPresent())
                     .containsExactly(true, false);
         }
         Eventually.until(
-                "it is printed", () -> policies(rig.published()).getLast().condition().isPresent());
+                "it is printed",
+                () -> policies(rig.published()).getLast().condition().isPresent());
     }
 
     @Test
@@ -87,7 +89,8 @@ class AccessRecordTest extends OnEachVersion {
         rig.set("source.exclude_columns", "public.t.secret");
         rig.start();
 
-        assertThat(condition(rig.published()).orElseThrow().omission().orElseThrow()).contains("t.secret");
+        assertThat(condition(rig.published()).orElseThrow().omission().orElseThrow())
+                .contains("t.secret");
         assertThat(rig.published().database().toString()).doesNotContain("hunter2");
     }
 

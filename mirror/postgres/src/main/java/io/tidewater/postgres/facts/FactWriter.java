@@ -36,7 +36,6 @@ public final class FactWriter {
                 new DefaultSettings(url),
                 PolledFact.exclusions(),
                 names.fact(),
-                PolledFact.roles(),
                 PolledFact.comments(),
                 PolledFact.foreignKeys(),
                 PolledFact.domains(),

@@ -7,7 +7,6 @@ import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.SourceNames;
-import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -47,22 +46,6 @@ final class PolledFact implements Fact {
     /** The record of {@link Exclusions}, which reading also brings up to date in the database. */
     static Fact exclusions() {
         return new PolledFact(Exclusions.RECORD, "SELECT key, value::text FROM jsonb_each(@mirror@.remember(false))");
-    }
-
-    /** Each {@link SourceRole}. */
-    static Fact roles() {
-        return new PolledFact(SourceRole.TOPIC, """
-                WITH closed AS MATERIALIZED (
-                  SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND NOT has_schema_privilege('public', oid, 'USAGE')),
-                starts AS MATERIALIZED (
-                  SELECT setrole, setdatabase, option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
-                  WHERE option_name = 'role' AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
-                SELECT '', json_build_object('acts_as', '', 'schemas', ARRAY(SELECT nspname FROM closed ORDER BY 1))::text
-                UNION ALL SELECT r.rolname, json_build_object('acts_as', coalesce(a.rolname, r.rolname), 'schemas', ARRAY(
-                  SELECT nspname FROM closed WHERE has_schema_privilege(coalesce(a.oid, r.oid), oid, 'USAGE') ORDER BY 1))::text
-                FROM pg_roles r LEFT JOIN pg_roles a ON pg_has_role(r.oid, a.oid, 'MEMBER') AND a.rolname = (
-                  SELECT option_value FROM starts WHERE setrole IN (0, r.oid) ORDER BY setrole DESC, setdatabase DESC LIMIT 1)
-                WHERE r.rolcanlogin""");
     }
 
     /** Each {@link Comment} on what is mirrored, unless a table's are too large for a notice. */

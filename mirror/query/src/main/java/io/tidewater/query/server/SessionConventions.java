@@ -10,6 +10,7 @@ import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.SourceIdentifiers;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SessionDefaults;
@@ -19,6 +20,8 @@ import io.tidewater.table.schema.SourceZones;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -140,9 +143,11 @@ final class SessionConventions {
 
     /** What the search path goes by. The owner's is that of the role which the mirror connects as. */
     private SourceRole searcher() {
-        return rights.role()
-                .filter(_ -> !rights.grants().owner())
-                .map(taken -> new SourceRole(taken.role().name(), taken.closedSchemas()))
-                .orElseGet(() -> SourceRole.of(followed, role));
+        if (!rights.access().exists()) {
+            return SourceRole.stored(followed, role);
+        }
+        Optional<RoleRights> acting =
+                rights.grants().owner() ? rights.access().role(role).map(RoleRights::startsAs) : rights.role();
+        return acting.map(RoleRights::searcher).orElseGet(() -> new SourceRole(role, Set.of()));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import com.google.common.collect.Maps;
 import io.tidewater.base.Environment;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -79,17 +80,12 @@ final class SessionRights {
     /** The role and the application's own settings that the source gives this user's sessions. Policies may read them. */
     Map<String, String> startingSettings(SourceAccess access) {
         Map<String, String> starting = new HashMap<>();
-        Rights.of(client.user(), grants.get(), access)
-                .role()
-                .ifPresent(own -> access.settingsOf(own.role()).forEach((name, value) -> {
-                    boolean isTakenRole = name.equals(SessionSettings.ROLE)
-                            && access.role(value)
-                                    .filter(other -> own.maySetRole(other.role().oid()))
-                                    .isPresent();
-                    if (isTakenRole || SessionSettings.isCustom(name)) {
-                        starting.put(name, value);
-                    }
-                }));
+        Rights.of(client.user(), grants.get(), access).role().ifPresent(own -> {
+            starting.putAll(Maps.filterKeys(access.settingsOf(own.role()), SessionSettings::isCustom));
+            if (!own.startsAs().equals(own)) {
+                starting.put(SessionSettings.ROLE, own.startsAs().role().name());
+            }
+        });
         return starting;
     }
 

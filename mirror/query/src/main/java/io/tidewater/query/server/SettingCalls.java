@@ -84,13 +84,14 @@ final class SettingCalls implements Statement {
     public Result execute(Values parameters) {
         List<@Nullable String> row = new ArrayList<>();
         for (Item item : items) {
-            row.add(switch (item.call) {
-                case Call.SetConfig call -> set(call, parameters);
-                case Call.CurrentSetting(String name, boolean missingOk) -> {
-                    settleDefaults.run();
-                    yield missingOk ? settings.find(name).orElse(null) : settings.get(name);
-                }
-            });
+            row.add(
+                    switch (item.call) {
+                        case Call.SetConfig call -> set(call, parameters);
+                        case Call.CurrentSetting(String name, boolean missingOk) -> {
+                            settleDefaults.run();
+                            yield missingOk ? settings.find(name).orElse(null) : settings.get(name);
+                        }
+                    });
         }
         return Result.Rows.ofText(List.of(row));
     }
@@ -138,12 +139,14 @@ final class SettingCalls implements Statement {
                 default -> Optional.empty();
             };
             return before(")", call)
-                    .flatMap(found -> alias(function.text()).map(alias -> new Item(Field.of(alias, PgType.TEXT), found)));
+                    .flatMap(found ->
+                            alias(function.text()).map(alias -> new Item(Field.of(alias, PgType.TEXT), found)));
         }
 
         private Optional<Call> setConfig() {
-            return before(",", text()).flatMap(name -> before(",", text())
-                    .flatMap(value -> truth().map(local -> new Call.SetConfig(name, value, local))));
+            return before(",", text())
+                    .flatMap(name -> before(",", text())
+                            .flatMap(value -> truth().map(local -> new Call.SetConfig(name, value, local))));
         }
 
         private Optional<Call> currentSetting() {

@@ -9,6 +9,8 @@ import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.table.access.RoleRights;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceRole;
@@ -36,7 +38,7 @@ final class MirroredFunctions {
     }
 
     /** @param inBody gives the session's catalog as a function's body sees it, under another search path */
-    FunctionCatalog seenOn(SearchPath path, Function<SearchPath, Catalog> inBody) {
+    FunctionCatalog seenOn(SearchPath path, SourceAccess access, Function<SearchPath, Catalog> inBody) {
         return new FunctionCatalog() {
             @Override
             public List<SourceFunction> named(String name) {
@@ -78,8 +80,11 @@ final class MirroredFunctions {
 
             @Override
             public Catalog within(SourceFunction function, Actor caller) {
-                SourceRole role =
-                        caller instanceof Actor.Role owner ? SourceRole.of(database, owner.name()) : path.role();
+                SourceRole role = caller instanceof Actor.Role owner
+                        ? access.role(owner.oid())
+                                .map(RoleRights::searcher)
+                                .orElseThrow(() -> Denials.unknown("the owner of a function"))
+                        : path.role();
                 String own = function.sql().orElseThrow().settings().get("search_path");
                 return inBody.apply(
                         own == null

@@ -13,6 +13,7 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ public final class MirroredViews {
 
     private final Map<Long, SourceView> byOid = new TreeMap<>();
     private final Map<QualifiedName, SourceView> byName = new HashMap<>();
+    private final Set<Long> callersOfDefiners = new HashSet<>();
     private final Map<Long, TableSchema> tables = new HashMap<>();
 
     /** A relation keeps its old name until capture can describe it again, and another may have taken that by then. */
@@ -45,6 +47,12 @@ public final class MirroredViews {
         mirroredTables.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> tables.put(oid, table)));
         for (SourceView view : SourceView.all(database)) {
             byOid.put(view.oid(), view);
+            if (view.definition().stream()
+                    .flatMap(definition -> definition.calls().stream())
+                    .flatMap(call -> SourceFunction.find(database, call.oid()).flatMap(SourceFunction::sql).stream())
+                    .anyMatch(SourceFunction.Sql::definer)) {
+                callersOfDefiners.add(view.oid());
+            }
             byName.put(
                     new QualifiedName(view.heading().namespace(), view.heading().name()), view);
             takenNames.add(
@@ -97,10 +105,7 @@ public final class MirroredViews {
             SourceView inner = byOid.get(oid);
             Optional<String> found = access.relation(oid)
                     .flatMap(RelationAccess::restriction)
-                    .or(() -> inner == null
-                            ? table(oid).flatMap(Grants::restriction)
-                            : Optional.of("column privileges")
-                                    .filter(_ -> inner.heading().columnPrivileges()));
+                    .or(() -> inner == null ? table(oid).flatMap(Grants::restriction) : ownRestriction(inner));
             if (found.isPresent()) {
                 return found;
             }
@@ -111,6 +116,13 @@ public final class MirroredViews {
                     .forEach(next::add);
         }
         return Optional.empty();
+    }
+
+    /** Nothing records what such a function reads. */
+    private Optional<String> ownRestriction(SourceView view) {
+        return view.heading().columnPrivileges()
+                ? Optional.of("column privileges")
+                : Optional.of("a SECURITY DEFINER function").filter(_ -> callersOfDefiners.contains(view.oid()));
     }
 
     static List<ResultColumn> columns(SourceView view) {
@@ -124,11 +136,7 @@ public final class MirroredViews {
     Relation.SourceView relation(SourceView view) {
         SourceView.Heading heading = view.heading();
         SourceView.Definition definition = view.definition().orElseThrow(() -> outdated(view));
-        if (!heading.permitted()) {
-            throw new PgException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied: the owner of view %s may not read all that it reads".formatted(heading.name()));
-        } else if (definition.ownRoutine().isPresent()) {
+        if (definition.ownRoutine().isPresent()) {
             throw refusal(
                     view, "it uses the source's own " + definition.ownRoutine().get());
         }

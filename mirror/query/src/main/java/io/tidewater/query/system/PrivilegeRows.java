@@ -1,18 +1,18 @@
 package io.tidewater.query.system;
-import io.tidewater.pgsql.lexer.Quoting;
-import java.nio.charset.StandardCharsets;
-import com.google.common.hash.Hashing;
-import java.util.stream.Stream;
 
+import com.google.common.hash.Hashing;
+import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.Role;
 import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rows behind {@code has_table_privilege} and the like, which follow from a user's {@link Rights}. */
 public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
@@ -63,8 +63,11 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
         Stream.concat(
                         namespace.tables().stream().map(table -> new QualifiedName(table.namespace(), table.name())),
                         namespace.views().all().stream()
-                                .map(view -> new QualifiedName(view.heading().namespace(), view.heading().name())))
-                .filter(name -> namespace.rule(name.schema(), name.name()).apply(rights).isPresent())
+                                .map(view -> new QualifiedName(
+                                        view.heading().namespace(),
+                                        view.heading().name())))
+                .filter(name ->
+                        namespace.rule(name.schema(), name.name()).apply(rights).isPresent())
                 .flatMap(name -> spellings(name, path))
                 .forEach(spelling ->
                         out.add().with("digest", Hashing.md5().hashString(spelling, StandardCharsets.UTF_8)));

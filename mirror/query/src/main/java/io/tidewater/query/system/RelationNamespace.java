@@ -189,7 +189,9 @@ public final class RelationNamespace {
         @Override
         public Optional<FunctionCatalog> sourceFunctions() {
             return Optional.of(namespace.functions.seenOn(
-                    path, inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants)));
+                    path,
+                    rights.access(),
+                    inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants)));
         }
 
         @Override

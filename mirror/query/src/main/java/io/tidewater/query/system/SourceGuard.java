@@ -30,7 +30,18 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         return guarded(view)
                 .flatMap(Guarded::access)
                 .map(access -> actor(access.owner()))
-                .orElse(UNKNOWN_OWNER);
+                .orElseGet(() -> unknownOwnerOf(view));
+    }
+
+    /** Without the record, only the view's description tells whether its owner may read its tables. */
+    private Actor unknownOwnerOf(Relation.SourceView view) {
+        if (namespace.views().find(QualifiedName.of(view)).stream()
+                .anyMatch(described -> !described.heading().permitted())) {
+            throw new PgException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied: the owner of view %s may not read all that it reads".formatted(view.name()));
+        }
+        return UNKNOWN_OWNER;
     }
 
     Actor ownerOfFunction(long function) {

@@ -717,15 +717,30 @@ AND has_table_privilege($2, $3);
 -- The digests of the names that the user may ask about, though the catalog leaves them out.
 CREATE TABLE pg_catalog.tidewater_closed_names (digest text);
 
-CREATE FUNCTION "#is_open" (text) RETURNS bool RETURN md5($1) NOT IN (SELECT digest FROM pg_catalog.tidewater_closed_names);
+CREATE FUNCTION "#is_open" (text) RETURNS bool RETURN md5($1) NOT IN (
+  SELECT
+    digest
+  FROM
+    pg_catalog.tidewater_closed_names
+);
 
-CREATE FUNCTION has_table_privilege(text, text) RETURNS bool RETURN CASE WHEN "#is_open" ($1) THEN has_table_privilege($1::regclass, $2) WHEN $1 IS NOT NULL THEN false END;
+CREATE FUNCTION has_table_privilege(text, text) RETURNS bool RETURN CASE
+  WHEN "#is_open" ($1) THEN has_table_privilege($1::regclass, $2)
+  WHEN $1 IS NOT NULL THEN false
+END;
 
-CREATE FUNCTION has_table_privilege(text, text, text) RETURNS bool RETURN "#own_user" ($1) AND has_table_privilege($2, $3);
+CREATE FUNCTION has_table_privilege(text, text, text) RETURNS bool RETURN "#own_user" ($1)
+AND has_table_privilege($2, $3);
 
-CREATE FUNCTION has_any_column_privilege(text, text) RETURNS bool RETURN CASE WHEN "#is_open" ($1) THEN has_any_column_privilege($1::regclass, $2) WHEN $1 IS NOT NULL THEN false END;
+CREATE FUNCTION has_any_column_privilege(text, text) RETURNS bool RETURN CASE
+  WHEN "#is_open" ($1) THEN has_any_column_privilege($1::regclass, $2)
+  WHEN $1 IS NOT NULL THEN false
+END;
 
-CREATE FUNCTION has_column_privilege(text, text, text) RETURNS bool RETURN CASE WHEN "#is_open" ($1) THEN has_column_privilege($1::regclass, $2, $3) WHEN $1 IS NOT NULL THEN false END;
+CREATE FUNCTION has_column_privilege(text, text, text) RETURNS bool RETURN CASE
+  WHEN "#is_open" ($1) THEN has_column_privilege($1::regclass, $2, $3)
+  WHEN $1 IS NOT NULL THEN false
+END;
 
 CREATE FUNCTION row_security_active(regclass) RETURNS bool RETURN $1::oid IN (
   SELECT

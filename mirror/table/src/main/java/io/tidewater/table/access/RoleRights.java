@@ -1,6 +1,7 @@
 package io.tidewater.table.access;
 
 import com.google.common.base.Suppliers;
+import io.tidewater.table.schema.SourceRole;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -67,6 +68,19 @@ public final class RoleRights {
     /** The names of the schemas that its search path passes over. */
     public Set<String> closedSchemas() {
         return closedSchemas.get();
+    }
+
+    /** What a search path means to it. */
+    public SourceRole searcher() {
+        return new SourceRole(role.name(), closedSchemas());
+    }
+
+    /** The role that its sessions start as: itself, unless the setting {@code role} names one that it may take. */
+    public RoleRights startsAs() {
+        return Optional.ofNullable(access.settingsOf(role).get("role"))
+                .flatMap(access::role)
+                .filter(other -> maySetRole(other.role.oid()))
+                .orElse(this);
     }
 
     public boolean mayExecute(SourceAccess.Function function) {

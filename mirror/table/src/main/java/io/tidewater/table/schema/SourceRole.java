@@ -8,12 +8,13 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What a search path means to one role that can log in at the source.
+ * What a search path means to one role of the source.
  *
- * @param actsAs the role that its sessions start as, which {@code $user} stands for
+ * @param actsAs what {@code $user} stands for
  * @param closedSchemas those that its search path passes over, for lack of {@code USAGE}
  */
 public record SourceRole(String actsAs, Set<String> closedSchemas) {
+    /** Only formats up to 3 have it, in place of the record of access. */
     public static final String TOPIC = "roles";
 
     /** No role can have this name. It lists the schemas that are not open to all, and each role lists those that it may use. */
@@ -21,17 +22,17 @@ public record SourceRole(String actsAs, Set<String> closedSchemas) {
 
     record Stored(String actsAs, Set<String> schemas) {}
 
-    /** A name that the source lacks stands for itself, and passes over nothing. */
-    public static SourceRole of(Attributes database, String name) {
-        return stored(database, name)
+    /** From {@link #TOPIC}. A name that the source lacks stands for itself, and passes over nothing. */
+    public static SourceRole stored(Attributes database, String name) {
+        return entry(database, name)
                 .map(role -> new SourceRole(
                         role.actsAs(),
                         Set.copyOf(Sets.difference(
-                                stored(database, EVERYONE).orElseThrow().schemas(), role.schemas()))))
+                                entry(database, EVERYONE).orElseThrow().schemas(), role.schemas()))))
                 .orElseGet(() -> new SourceRole(name, Set.of()));
     }
 
-    private static Optional<Stored> stored(Attributes database, String name) {
+    private static Optional<Stored> entry(Attributes database, String name) {
         return database.get(TOPIC + "." + name).map(json -> Json.parse(json.getBytes(UTF_8), Stored.class));
     }
 }

@@ -30,7 +30,8 @@ class RightsTest {
         assertThat(denial(ALL, SourceAccess.NONE, ORDINARY)).isEmpty();
         assertThat(denial(ALL, SourceAccess.NONE, SECURED)).contains(new Denial.Unknown());
         assertThat(denial(Grants.AS_SOURCE, SourceAccess.NONE, ORDINARY)).contains(new Denial.Unknown());
-        assertThat(denial(ALL.withUnrestricted(Set.of(1)), SourceAccess.NONE, SECURED)).isEmpty();
+        assertThat(denial(ALL.withUnrestricted(Set.of(1)), SourceAccess.NONE, SECURED))
+                .isEmpty();
     }
 
     @Test
@@ -58,7 +59,8 @@ class RightsTest {
         var read = new At(new Position(1), database(OID, false));
 
         assertThat(new NewestAccess(Optional::empty).forRead(read)).isEmpty();
-        assertThat(new NewestAccess(() -> Optional.of(new Live(read, false))).forRead(read)).isEmpty();
+        assertThat(new NewestAccess(() -> Optional.of(new Live(read, false))).forRead(read))
+                .isEmpty();
     }
 
     @Test
@@ -67,7 +69,8 @@ class RightsTest {
         Grants stored = Json.parse(
                 "{\"tables\": %s, \"feeds\": %1$s}".formatted(named).getBytes(StandardCharsets.UTF_8), Grants.class);
 
-        assertThat(denial(stored, SourceAccess.of(database(OID, false)), ORDINARY)).isEmpty();
+        assertThat(denial(stored, SourceAccess.of(database(OID, false)), ORDINARY))
+                .isEmpty();
         assertThat(denial(stored, SourceAccess.of(database(OID, true)), SECURED))
                 .contains(new Denial.NoRole(Optional.of("row security")));
     }

@@ -183,7 +183,8 @@ class SourceRolesIT {
                         .formatted(role, name, tenant, random.nextBoolean()),
                 "SELECT current_setting('%s'%s), current_setting('role'), current_user"
                         .formatted(name, pick(random, "", ", true")),
-                "SELECT current_setting('%s'%s) AS a, current_setting('role')".formatted(name, pick(random, "", ", true")),
+                "SELECT current_setting('%s'%s) AS a, current_setting('role')"
+                        .formatted(name, pick(random, "", ", true")),
                 "SHOW " + pick(random, "role", name),
                 "SELECT id FROM tickets ORDER BY 1",
                 "SELECT id FROM tickets ORDER BY 1",
@@ -365,6 +366,21 @@ class SourceRolesIT {
             assertThat(user.loadFromCatalog(table)).as(table).isEqualTo(403);
         }
         assertThat(cluster.run("user grant bulk staff").err()).contains("grant tables there");
+    }
+
+    @Test
+    void aDefinerFunctionTakesNoUserPastItsGrantsOrRowSecurity() throws SQLException {
+        change("""
+                CREATE FUNCTION all_tickets() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM tickets);
+                CREATE FUNCTION all_staff() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM staff);
+                CREATE VIEW ticket_count AS SELECT all_tickets()""");
+        try (Connection mirror = new User("outsider", "ticket_count", "tickets").connect("live")) {
+            for (String sql : List.of("SELECT all_tickets()", "SELECT all_staff()", "TABLE ticket_count")) {
+                assertThat(outcome(mirror, sql)).as(sql).isEqualTo(DENIED);
+            }
+            cluster.run("user grant outsider ticket_count --unrestricted").succeeded();
+            assertThat(outcome(mirror, "TABLE ticket_count")).isEqualTo("[9]");
+        }
     }
 
     @Test
