@@ -243,7 +243,7 @@ final class CallAnalyzer {
         }
         return overloads.stream()
                 .filter(function -> function.parameters().size() == arguments.size())
-                .findFirst()
+                .reduce((first, later) -> getsTexts(later, arguments) ? later : first)
                 .map(function -> {
                     List<Expr> cast = IntStream.range(0, arguments.size())
                             .mapToObj(i -> Casts.explicit(
@@ -256,6 +256,14 @@ final class CallAnalyzer {
                             : hosted(name, cast);
                     return Casts.explicit(functions, result, function.result());
                 });
+    }
+
+    /** Of the server's overloads, later ones take text in more places. */
+    private static boolean getsTexts(CatalogFunction function, List<Expr> arguments) {
+        return IntStream.range(0, arguments.size())
+                .filter(i -> function.parameters().get(i).kind() == Kind.TEXT)
+                .mapToObj(i -> arguments.get(i).type().kind())
+                .allMatch(kind -> kind.isString() || kind == Kind.UNKNOWN);
     }
 
     private Expr hosted(String name, List<Expr> arguments) {

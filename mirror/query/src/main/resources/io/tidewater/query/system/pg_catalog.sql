@@ -682,7 +682,7 @@ AND $1::oid IN (
 CREATE FUNCTION has_any_column_privilege(text, regclass, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_any_column_privilege($2, $3);
 
-CREATE FUNCTION "#has_part" (regclass, int2, text) RETURNS bool RETURN has_any_column_privilege($1, $3)
+CREATE FUNCTION has_column_privilege(regclass, int2, text) RETURNS bool RETURN has_any_column_privilege($1, $3)
 AND NOT EXISTS (
   SELECT
   FROM
@@ -709,7 +709,7 @@ AND NOT EXISTS (
 CREATE FUNCTION has_column_privilege(text, regclass, text, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_column_privilege($2, $3, $4);
 
-CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN "#has_part" ($1, 0::int2, $2);
+CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN has_column_privilege($1, 0::int2, $2);
 
 CREATE FUNCTION has_table_privilege(text, regclass, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_table_privilege($2, $3);
@@ -717,29 +717,30 @@ AND has_table_privilege($2, $3);
 -- The digests of the names that the user may ask about, though the catalog leaves them out.
 CREATE TABLE pg_catalog.tidewater_closed_names (digest text);
 
-CREATE FUNCTION "#is_open" (text) RETURNS bool RETURN md5($1) NOT IN (
-  SELECT
-    digest
-  FROM
-    pg_catalog.tidewater_closed_names
-);
+CREATE FUNCTION "#listed" (text) RETURNS regclass RETURN (
+  CASE
+    WHEN md5($1) NOT IN (
+      SELECT
+        digest
+      FROM
+        pg_catalog.tidewater_closed_names
+    ) THEN $1
+  END
+)::regclass;
 
 CREATE FUNCTION has_table_privilege(text, text) RETURNS bool RETURN CASE
-  WHEN "#is_open" ($1) THEN has_table_privilege($1::regclass, $2)
-  WHEN $1 IS NOT NULL THEN false
+  WHEN $1 IS NOT NULL THEN coalesce(has_table_privilege("#listed" ($1), $2), false)
 END;
 
 CREATE FUNCTION has_table_privilege(text, text, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_table_privilege($2, $3);
 
 CREATE FUNCTION has_any_column_privilege(text, text) RETURNS bool RETURN CASE
-  WHEN "#is_open" ($1) THEN has_any_column_privilege($1::regclass, $2)
-  WHEN $1 IS NOT NULL THEN false
+  WHEN $1 IS NOT NULL THEN coalesce(has_any_column_privilege("#listed" ($1), $2), false)
 END;
 
 CREATE FUNCTION has_column_privilege(text, text, text) RETURNS bool RETURN CASE
-  WHEN "#is_open" ($1) THEN has_column_privilege($1::regclass, $2, $3)
-  WHEN $1 IS NOT NULL THEN false
+  WHEN $1 IS NOT NULL THEN coalesce(has_column_privilege("#listed" ($1), $2, $3), false)
 END;
 
 CREATE FUNCTION row_security_active(regclass) RETURNS bool RETURN $1::oid IN (

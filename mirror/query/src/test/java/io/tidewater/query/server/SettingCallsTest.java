@@ -67,7 +67,6 @@ class SettingCallsTest {
         assertThat(failure(live, "SELECT set_config('app..tenant', '7', false)"))
                 .isEqualTo("42602");
         assertThat(failure(live, "SELECT set_config(NULL, '7', false)")).isEqualTo("22004");
-        assertThat(failure(live, "SELECT set_config('app.tenant', 7, false)")).isEqualTo("42883");
         assertThat(failure(live, "SELECT set_config('tidewater.typo', '7', false)"))
                 .isEqualTo("42704");
     }

@@ -336,7 +336,8 @@ class SourceRolesIT {
             assertThat(outcome(mirror, """
                     SELECT has_table_privilege('staff', 'SELECT'), has_any_column_privilege('staff', 'SELECT'),
                       has_column_privilege('staff', 'name', 'SELECT'), has_column_privilege('staff', 'pay', 'SELECT'),
-                      has_table_privilege('tickets', 'SELECT'), row_security_active('tickets'), row_security_active('staff')""")).isEqualTo("[f|t|t|f|t|t|f]");
+                      has_column_privilege('staff'::regclass::oid, 3::int2, 'SELECT'), has_table_privilege('plain'::regclass, 'SELECT'),
+                      has_table_privilege('tickets', 'SELECT'), row_security_active('tickets'), row_security_active('staff')""")).isEqualTo("[f|t|t|f|f|t|t|t|f]");
             assertThat(outcome(
                             mirror,
                             "SELECT column_name FROM information_schema.columns WHERE table_name = 'staff' ORDER BY 1"))

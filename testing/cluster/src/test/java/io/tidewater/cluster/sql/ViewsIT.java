@@ -233,7 +233,7 @@ class ViewsIT {
     @Test
     void whatCannotBeAnsweredExactlyIsRefused() throws SQLException {
         change("""
-                CREATE TABLE by_row (id int PRIMARY KEY); ALTER TABLE by_row ENABLE ROW LEVEL SECURITY;
+                CREATE TABLE by_row (id int PRIMARY KEY); ALTER TABLE by_row ENABLE ROW LEVEL SECURITY; INSERT INTO by_row VALUES (1);
                 CREATE FUNCTION lower(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'x'; END $$;
                 CREATE VIEW of_hidden AS TABLE hidden; CREATE VIEW above AS TABLE of_hidden; CREATE VIEW hidden_view AS SELECT 1;
                 CREATE VIEW of_pin AS SELECT id FROM people WHERE pin > 's'; CREATE VIEW of_row AS SELECT people::text FROM people;
@@ -246,7 +246,7 @@ class ViewsIT {
         assertThat(failure(live, "TABLE above")).startsWith("0A000").contains("public.hidden, which is not mirrored");
         assertThat(failure(live, "TABLE of_pin")).startsWith("0A000").contains("people.pin");
         assertThat(failure(live, "TABLE of_row")).startsWith("0A000").contains("people.pin");
-        assertThat(failure(live, "TABLE of_policy")).startsWith("0A000").contains("row security");
+        assertSame("TABLE of_policy");
         assertThat(failure(live, "TABLE of_function")).startsWith("0A000").contains("it uses lower");
         assertThat(failure(live, "TABLE of_server")).startsWith("0A000").contains("version");
         assertThat(failure(live, "TABLE of_catalog")).startsWith("0A000").contains("pg_class");
