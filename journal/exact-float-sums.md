@@ -18,6 +18,17 @@ The five sums are integers, so partial sums from several nodes add up, and a row
 
 **What stays PostgreSQL's to the bit.** Where its answer does not depend on its plan: a sum with `ORDER BY`, over ordered rows, over a frame, or of a constant. The first try made constants exact too, and two queries of the corpus caught that: PostgreSQL's `sum(0.1::real)` over 1,000 rows is always 99.89905. A volatile argument is summed as a double, since its pieces would come from different draws.
 
-**Cost.** COST
+**Cost.** The query node's CPU for one query over 4M rows, scan included. One run each, side by side on a shared machine, so the figures are rough.
+
+| query | 0.4.0 | now |
+|---|---|---|
+| `sum(double precision)` in 20 groups | 300 ms | 450 ms |
+| `sum(real)` in 20 groups | 2,080 ms | 710 ms |
+| 400,000 groups | 530 ms | 1,330 ms |
+| Over a partition | 790 ms | 1,660 ms |
+| All values below 2^-72 | 1,290 ms | 9,000 ms |
+| About 500 rows | 4.0 ms | 6.7 ms |
+
+The small query pays for planning six aggregates, which an executor in Java would not.
 
 **Tests.** `ExactFloatSumsTest` compares 400 groups across the whole range of doubles with `BigDecimal`, as a grouping, a window and a correlated subquery.
