@@ -147,6 +147,16 @@ public final class Settings {
             "How often a query node asks the store for the log's head while reads wait for it. Shorter makes reads faster and costs more requests.");
 
     // Query nodes: sessions
+    /**
+     * Gives a record of who ran what. Off because it puts queries' values in the log, and writes 3 MB a second at 10,000
+     * queries. Turn it on where reads must be accounted for. See journal/limits-and-record.md.
+     */
+    public static final Setting<String> QUERY_LOG_STATEMENTS = choice(
+            "query.log_statements",
+            "Whether each query node writes every query to its log, with who ran it: `on` or `off`.",
+            "off",
+            "on");
+
     public static final Setting<Long> QUERY_MAX_CONNECTIONS =
             count("query.max_connections", "16384", "Connections that each query node accepts.");
     public static final Setting<OptionalLong> QUERY_MEMORY = automaticBytes(

@@ -7,7 +7,8 @@ import java.util.Set;
 /** A function that the server defines. Overloads differ in their number of parameters. */
 public sealed interface CatalogFunction {
     /** The hosted functions that do something besides giving a value. */
-    Set<String> ACTING = Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
+    Set<String> ACTING =
+            Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend", "pg_stat_statements_reset");
 
     Set<String> CURRENT_USER = Set.of("current_user", "current_role", "user");
 

@@ -36,6 +36,7 @@ public final class AnswerRows implements Result.Rows {
     private final int[] scales;
     private final ColumnVector[] columns;
     private long batchBytes;
+    private long earlierRows;
     private int size;
     private int row;
 
@@ -96,6 +97,11 @@ public final class AnswerRows implements Result.Rows {
         return true;
     }
 
+    /** How many rows have been taken or passed over. */
+    public long taken() {
+        return earlierRows + row;
+    }
+
     public boolean hasNext() {
         return loadRow();
     }
@@ -109,6 +115,7 @@ public final class AnswerRows implements Result.Rows {
             for (int i = 0; i < columns.length; i++) {
                 columns[i] = batch.columns().get(i);
             }
+            earlierRows += size;
             size = batch.size();
             batchBytes = batch.columns().stream()
                     .mapToLong(ColumnVector::retainedBytes)

@@ -3,17 +3,18 @@ package io.tidewater.engine;
 import io.tidewater.scan.Cancellation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Shares some places between users. A free place goes to the waiting user who holds the fewest, and within a user by order
- * of arrival. One user may hold them all, but cannot be made to give any back. So there are as many guest places again,
- * one for each user who has no other.
+ * Shares some places between users, and each user's between its tenants. A free place goes to the waiting user who holds the
+ * fewest, there to the tenant who does, and then by order of arrival. One tenant may hold them all, but cannot be made to give
+ * any back. So there are as many guest places again, one for each user who has no other. Tenants who have none may take half.
  *
  * <p>Unlike with a semaphore's timed waits, a thread keeps its place in the queue while it checks for cancellation.
  */
@@ -28,9 +29,28 @@ final class Gate {
         volatile boolean admitted;
     }
 
-    private static final class Share {
+    private static final class Part {
         final SequencedSet<Waiter> waiting = new LinkedHashSet<>();
         int held;
+    }
+
+    private static final class Share {
+        /** Of the tenants who hold a place or wait for one. */
+        final Map<Tenant, Part> parts = new HashMap<>();
+
+        /** Those with waiters, the longest unserved first. */
+        final SequencedSet<Part> turns = new LinkedHashSet<>();
+
+        int held;
+
+        Part next() {
+            Part next = turns.getFirst();
+            for (Iterator<Part> others = turns.iterator(); next.held > 0 && others.hasNext(); ) {
+                Part other = others.next();
+                next = other.held < next.held ? other : next;
+            }
+            return next;
+        }
     }
 
     private final int places;
@@ -47,15 +67,16 @@ final class Gate {
         this.places = places;
     }
 
-    void enter(String user, Cancellation cancellation) {
+    void enter(Tenant tenant, Cancellation cancellation) {
         Waiter waiter;
         synchronized (this) {
-            if (enterIfFree(user)) {
+            if (enterIfFree(tenant)) {
                 return;
             }
             waiter = new Waiter();
-            share(user).waiting.add(waiter);
-            turns.add(share(user));
+            part(tenant).waiting.add(waiter);
+            share(tenant).turns.add(part(tenant));
+            turns.add(share(tenant));
         }
         try {
             for (long pause = FIRST_CHECK_NANOS; !waiter.admitted; pause = Math.min(2 * pause, LAST_CHECK_NANOS)) {
@@ -63,64 +84,71 @@ final class Gate {
                 LockSupport.parkNanos(pause);
             }
         } catch (RuntimeException e) {
-            giveUp(user, waiter);
+            giveUp(tenant, waiter);
             throw e;
         }
     }
 
     /** It passes nobody, since whoever may enter is let in at once. */
-    synchronized boolean enterIfFree(String user) {
-        Share share = shares.get(user);
-        boolean entering = hasRoom(share == null ? 0 : share.held);
+    synchronized boolean enterIfFree(Tenant tenant) {
+        Share share = share(tenant);
+        Part part = part(tenant);
+        boolean entering = hasRoom(share, part);
         if (entering) {
-            overdraw(user);
+            count(share, part, 1);
+        } else {
+            forgetIfGone(tenant);
         }
         return entering;
     }
 
     /** Takes a place at once. If none is free, others wait until one more has left. */
-    synchronized void overdraw(String user) {
-        share(user).held++;
-        held++;
+    synchronized void overdraw(Tenant tenant) {
+        count(share(tenant), part(tenant), 1);
     }
 
-    void leave(String user) {
+    void leave(Tenant tenant) {
         // A thread that is woken may take this one's core, and all others would then wait for the lock.
-        release(user).forEach(waiter -> LockSupport.unpark(waiter.thread));
+        release(tenant).forEach(waiter -> LockSupport.unpark(waiter.thread));
     }
 
-    private synchronized List<Waiter> release(String user) {
-        share(user).held--;
-        held--;
+    private synchronized List<Waiter> release(Tenant tenant) {
+        count(share(tenant), part(tenant), -1);
         List<Waiter> admitted = admit();
-        forgetIfGone(user);
+        forgetIfGone(tenant);
         return admitted;
     }
 
     synchronized int queueLength() {
-        return turns.stream().mapToInt(share -> share.waiting.size()).sum();
+        return turns.stream()
+                .flatMap(share -> share.turns.stream())
+                .mapToInt(part -> part.waiting.size())
+                .sum();
     }
 
-    private boolean hasRoom(int heldByUser) {
-        return held < (heldByUser == 0 ? 2 * places : places);
+    private void count(Share share, Part part, int taken) {
+        part.held += taken;
+        share.held += taken;
+        held += taken;
+    }
+
+    private boolean hasRoom(Share share, Part part) {
+        return held < places + (share.held == 0 ? places : part.held == 0 ? places / 2 : 0);
     }
 
     private List<Waiter> admit() {
         List<Waiter> admitted = new ArrayList<>();
-        while (!turns.isEmpty()) {
-            Share next = turns.getFirst();
-            for (Share share : turns) {
-                next = share.held < next.held ? share : next;
+        for (Share share = nextShare(); share != null; share = nextShare()) {
+            Part part = share.next();
+            Waiter waiter = part.waiting.removeFirst();
+            count(share, part, 1);
+            share.turns.remove(part);
+            if (!part.waiting.isEmpty()) {
+                share.turns.add(part);
             }
-            if (!hasRoom(next.held)) {
-                break;
-            }
-            Waiter waiter = next.waiting.removeFirst();
-            next.held++;
-            held++;
-            turns.remove(next);
-            if (!next.waiting.isEmpty()) {
-                turns.add(next);
+            turns.remove(share);
+            if (!share.turns.isEmpty()) {
+                turns.add(share);
             }
             waiter.admitted = true;
             admitted.add(waiter);
@@ -128,27 +156,49 @@ final class Gate {
         return admitted;
     }
 
-    private synchronized void giveUp(String user, Waiter waiter) {
+    private @Nullable Share nextShare() {
+        Share next = null;
+        for (Share share : turns) {
+            if ((next == null || share.held < next.held) && hasRoom(share, share.next())) {
+                next = share;
+            }
+        }
+        return next;
+    }
+
+    private synchronized void giveUp(Tenant tenant, Waiter waiter) {
         if (waiter.admitted) {
-            leave(user);
+            leave(tenant);
             return;
         }
-        Share share = share(user);
-        share.waiting.remove(waiter);
-        if (share.waiting.isEmpty()) {
+        Share share = share(tenant);
+        Part part = part(tenant);
+        part.waiting.remove(waiter);
+        if (part.waiting.isEmpty()) {
+            share.turns.remove(part);
+        }
+        if (share.turns.isEmpty()) {
             turns.remove(share);
         }
-        forgetIfGone(user);
+        forgetIfGone(tenant);
     }
 
-    private Share share(String user) {
-        return shares.computeIfAbsent(user, _ -> new Share());
+    private Share share(Tenant tenant) {
+        return shares.computeIfAbsent(tenant.user(), _ -> new Share());
     }
 
-    private void forgetIfGone(String user) {
-        Share share = Objects.requireNonNull(shares.get(user));
-        if (share.held == 0 && share.waiting.isEmpty()) {
-            shares.remove(user);
+    private Part part(Tenant tenant) {
+        return share(tenant).parts.computeIfAbsent(tenant, _ -> new Part());
+    }
+
+    private void forgetIfGone(Tenant tenant) {
+        Share share = share(tenant);
+        Part part = part(tenant);
+        if (part.held == 0 && part.waiting.isEmpty()) {
+            share.parts.remove(tenant);
+        }
+        if (share.parts.isEmpty()) {
+            shares.remove(tenant.user());
         }
     }
 }

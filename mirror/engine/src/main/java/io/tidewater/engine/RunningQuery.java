@@ -67,7 +67,7 @@ public final class RunningQuery implements Cancellation {
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private final String user;
+    private final Tenant tenant;
     private final Cancellation client;
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
@@ -80,14 +80,18 @@ public final class RunningQuery implements Cancellation {
     private @Nullable Trial trial;
     private @Nullable Runnable interrupt;
 
-    /** @param user whose share of the places it takes */
     public RunningQuery(String user, Cancellation client) {
-        this.user = user;
+        this(Tenant.of(user), client);
+    }
+
+    /** @param tenant whose share of the places it takes */
+    public RunningQuery(Tenant tenant, Cancellation client) {
+        this.tenant = tenant;
         this.client = client;
     }
 
     String user() {
-        return user;
+        return tenant.user();
     }
 
     public Stage stage() {
@@ -178,10 +182,10 @@ public final class RunningQuery implements Cancellation {
     private synchronized @Nullable Gate stepAside(Stage before) {
         Gate left = place;
         boolean brief = stage == before && (stage == Stage.QUICK || stage == Stage.LOOKUP);
-        if (!brief || left == null || waitingRoom == null || !waitingRoom.enterIfFree(user)) {
+        if (!brief || left == null || waitingRoom == null || !waitingRoom.enterIfFree(tenant)) {
             return null;
         }
-        left.leave(user);
+        left.leave(tenant);
         place = waitingRoom;
         stage = Stage.FETCHING;
         return left;
@@ -189,8 +193,8 @@ public final class RunningQuery implements Cancellation {
 
     private synchronized void stepBack(Gate left, Stage before) {
         if (stage == Stage.FETCHING) {
-            left.overdraw(user);
-            Objects.requireNonNull(place).leave(user);
+            left.overdraw(tenant);
+            Objects.requireNonNull(place).leave(tenant);
             place = left;
             stage = before;
         }
@@ -198,7 +202,7 @@ public final class RunningQuery implements Cancellation {
 
     void enter(Gate gate, Stage next, Gate waiting) {
         stage = Stage.QUEUED;
-        gate.enter(user, next.isInHeavyLane() ? and(this::noteSlow) : this);
+        gate.enter(tenant, next.isInHeavyLane() ? and(this::noteSlow) : this);
         synchronized (this) {
             place = gate;
             waitingRoom = waiting;
@@ -211,7 +215,7 @@ public final class RunningQuery implements Cancellation {
         if (halt != null) {
             halt.left.complete(null);
         }
-        Objects.requireNonNull(place).leave(user);
+        Objects.requireNonNull(place).leave(tenant);
         place = null;
         trial = null;
         trialOver = false;
@@ -272,8 +276,8 @@ public final class RunningQuery implements Cancellation {
         if (trial != null && trial.isUp().getAsBoolean()) {
             Gate longGate = trial.longGate();
             trial = null;
-            if (longGate != null && longGate.enterIfFree(user)) {
-                Objects.requireNonNull(place).leave(user);
+            if (longGate != null && longGate.enterIfFree(tenant)) {
+                Objects.requireNonNull(place).leave(tenant);
                 place = longGate;
                 stage = Stage.LONG;
             } else {

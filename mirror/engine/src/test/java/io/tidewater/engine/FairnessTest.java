@@ -8,6 +8,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.Eventually;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -21,13 +22,13 @@ class FairnessTest {
     @Test
     void eachOtherUserGetsOneGuestPlaceWhileThoseLast() {
         assertThat(List.of("ana", "ana", "ana", "ben", "ben", "cy", "di"))
-                .map(gate::enterIfFree)
+                .map(name -> gate.enterIfFree(tenant(name)))
                 .containsExactly(true, true, false, true, false, true, false);
     }
 
     @Test
     void aFreePlaceGoesToTheUserWhoHoldsFewestAndThenByTurns() throws InterruptedException {
-        List.of("ana", "ana", "ben", "cy").forEach(gate::overdraw);
+        List.of("ana", "ana", "ben", "cy").forEach(name -> gate.overdraw(tenant(name)));
         for (String name : List.of("ana 1", "ana 2", "di 1", "di 2", "ed 1")) {
             queue(name);
         }
@@ -35,7 +36,7 @@ class FairnessTest {
         List<String> order = new ArrayList<>();
         for (List<String> leaving :
                 List.of(List.of("ana"), List.of("di"), List.of("ed"), List.of("ana"), List.of("ben", "cy", "di"))) {
-            leaving.forEach(gate::leave);
+            leaving.forEach(name -> gate.leave(tenant(name)));
             order.add(admitted.take());
         }
 
@@ -43,17 +44,40 @@ class FairnessTest {
     }
 
     @Test
-    void aCancelledWaiterLeavesNothingBehind() {
-        List.of("ana", "ana").forEach(gate::overdraw);
+    void aPoolsOtherTenantsGetHalfOfTheGuestPlaces() {
+        assertThat(List.of("pool/a", "pool/a", "pool/a", "pool/b", "pool/c", "ben"))
+                .map(name -> gate.enterIfFree(tenant(name)))
+                .containsExactly(true, true, false, true, false, true);
+    }
 
-        assertThatThrownBy(() -> gate.enter("ana", () -> {
+    @Test
+    void aTenantsBacklogDoesNotKeepOtherTenantsWaiting() throws InterruptedException {
+        List.of("pool/a", "pool/a", "pool/b").forEach(name -> gate.overdraw(tenant(name)));
+        for (String name : List.of("pool/a 1", "pool/a 2", "pool/c 1", "pool/d 1")) {
+            queue(name);
+        }
+
+        List<String> order = new ArrayList<>();
+        for (List<String> leaving : List.of(List.of("pool/b"), List.of("pool/a"), List.of("pool/c", "pool/d"))) {
+            leaving.forEach(name -> gate.leave(tenant(name)));
+            order.add(admitted.take());
+        }
+
+        assertThat(order).containsExactly("pool/c 1", "pool/d 1", "pool/a 1");
+    }
+
+    @Test
+    void aCancelledWaiterLeavesNothingBehind() {
+        List.of("ana", "ana").forEach(name -> gate.overdraw(tenant(name)));
+
+        assertThatThrownBy(() -> gate.enter(tenant("ana"), () -> {
                     throw new IllegalStateException("cancelled");
                 }))
                 .hasMessage("cancelled");
 
-        gate.leave("ana");
+        gate.leave(tenant("ana"));
         assertThat(gate.queueLength()).isZero();
-        assertThat(gate.enterIfFree("ana")).isTrue();
+        assertThat(gate.enterIfFree(tenant("ana"))).isTrue();
     }
 
     @Test
@@ -70,10 +94,14 @@ class FairnessTest {
         releaseBens.run();
     }
 
+    private static Tenant tenant(String name) {
+        return new Tenant(name.replaceFirst("/.*", ""), Map.of("app.tenant", name));
+    }
+
     private void queue(String name) {
         int before = gate.queueLength();
         Thread.ofPlatform().daemon().start(() -> {
-            gate.enter(name.substring(0, name.indexOf(' ')), Cancellation.NONE);
+            gate.enter(tenant(name.substring(0, name.indexOf(' '))), Cancellation.NONE);
             admitted.add(name);
         });
         Eventually.until(name + " waits", () -> gate.queueLength() > before);

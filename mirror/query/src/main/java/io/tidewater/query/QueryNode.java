@@ -85,6 +85,7 @@ public final class QueryNode implements Node {
                         .withThreads(QueryBackend.sessionThreads())
                         .withStrayCancels(new CancelRelay(context)::pass),
                 backend);
+        backend.activity().answerPeers(peerPort);
         CancelRelay.receive(peerPort, server);
         warmUp = new WarmUp(
                 context,

@@ -18,6 +18,7 @@ import io.tidewater.pgwire.server.Backend;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.pgwire.server.Session;
+import io.tidewater.query.activity.Activity;
 import io.tidewater.query.warm.Workload;
 import java.util.List;
 import java.util.Optional;
@@ -48,10 +49,10 @@ public final class QueryBackend implements Backend {
                 users,
                 status,
                 new Translations(),
-                new Activity(),
+                new Activity(context),
                 new Workload(context.environment()),
                 new QueryMeters(context.metrics()));
-        context.metrics().watch("connections", shared.activity()::connections);
+        context.metrics().watch("connections", shared.activity().sessions()::count);
     }
 
     public ShareRunner shareRunner() {
@@ -84,6 +85,10 @@ public final class QueryBackend implements Backend {
     public List<SettingDefinition> settings() {
         return Stream.concat(Convention.DEFINITIONS.stream(), SessionReads.SETTINGS.stream())
                 .toList();
+    }
+
+    public Activity activity() {
+        return shared.activity();
     }
 
     public Workload workload() {

@@ -7,13 +7,17 @@ import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.Translator;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.shape.LiteralOperands;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.duckdb.DuckQuery;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.ScanRequest;
@@ -26,11 +30,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A translation, with its scans tied to mirrored or system tables. All sessions share it. */
 final class QueryPlan {
     /** Tables about nodes rather than about data, which are needed most when no read is possible. */
-    private static final Set<String> NODE_STATE = Set.of("status", "nodes", "shapes", "pg_stat_activity");
+    private static final Set<String> NODE_STATE = Set.of("status", "nodes", "shapes", "statements", "pg_stat_activity");
 
     private static final long BRIEF_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -47,6 +52,8 @@ final class QueryPlan {
 
     private final Optional<KeyLookups.Prepared> lookup;
     private final Supplier<Optional<LiteralOperands>> literalOperands;
+    private final Supplier<StatementForm> form;
+    private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
     private volatile boolean brief;
     private volatile boolean hasRun;
 
@@ -56,6 +63,7 @@ final class QueryPlan {
         this.translation = translation;
         lookup = KeyLookups.Prepared.of(translation.plan(), namespace);
         literalOperands = Suppliers.memoize(() -> LiteralOperands.of(translation));
+        form = Suppliers.memoize(() -> StatementForm.of(sql));
         engineQuery = Job.queryOf(translation);
         fields = translation.columns().stream().map(ResultColumn::field).toList();
         for (ScanPlan scan : translation.scans()) {
@@ -79,6 +87,32 @@ final class QueryPlan {
 
     String sql() {
         return sql;
+    }
+
+    StatementForm form() {
+        return form.get();
+    }
+
+    /** The application's own settings that it reads, as policies do to learn the tenant. */
+    List<String> settingsRead() {
+        return settingsRead.get();
+    }
+
+    private List<String> findSettings() {
+        List<Plan> steps = new ArrayList<>();
+        translation.plan().walk(steps::add);
+        translation.plan().commonTables().forEach(table -> table.plan().walk(steps::add));
+        return steps.stream()
+                .flatMap(step -> step.expressions().stream())
+                .flatMap(value -> value.parts().stream())
+                .flatMap(part -> part instanceof Expr.Hosted call
+                                && call.function().equals("current_setting")
+                                && call.arguments().getFirst().constant() instanceof String name
+                        ? Stream.of(name)
+                        : Stream.empty())
+                .filter(SessionSettings::isCustom)
+                .distinct()
+                .toList();
     }
 
     RelationNamespace namespace() {

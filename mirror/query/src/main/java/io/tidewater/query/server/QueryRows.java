@@ -4,6 +4,7 @@ import io.tidewater.engine.AnswerRows;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
+import io.tidewater.query.activity.StatementRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param announce tells the client the result's position
  * @param changes takes effect with the first row
  * @param checkStyle throws if the session has come to want the rows otherwise than they were computed, or may no longer have them
+ * @param run learns how the statement ends
  * @param onClose takes the query off the list of running ones
  */
 record QueryRows(
@@ -21,6 +23,7 @@ record QueryRows(
         Runnable announce,
         SettingChanges changes,
         Runnable checkStyle,
+        StatementRun run,
         Runnable onClose)
         implements Result.Rows {
     /** These rows, once the client has asked for some. */
@@ -30,6 +33,7 @@ record QueryRows(
                 changes.apply();
             }
         } catch (RuntimeException e) {
+            run.failed(e);
             close();
             throw e;
         }
@@ -38,19 +42,30 @@ record QueryRows(
 
     @Override
     public boolean next(RowWriter row) {
-        checkStyle.run();
-        return rows.next(row);
+        try {
+            checkStyle.run();
+            return rows.next(row);
+        } catch (RuntimeException e) {
+            run.failed(e);
+            throw e;
+        }
     }
 
     @Override
     public Result.@Nullable Run detach(long limit) {
-        checkStyle.run();
-        return rows.detach(limit);
+        try {
+            checkStyle.run();
+            return rows.detach(limit);
+        } catch (RuntimeException e) {
+            run.failed(e);
+            throw e;
+        }
     }
 
     @Override
     public void close() {
         rows.close();
+        run.end(rows.taken());
         onClose.run();
     }
 }

@@ -11,13 +11,17 @@ import io.tidewater.engine.AnswerRows;
 import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
+import io.tidewater.engine.Tenant;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.LiteralRules;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
+import io.tidewater.query.activity.Sessions;
+import io.tidewater.query.activity.StatementRun;
 import io.tidewater.query.server.PreparedQuery.Reading;
 import io.tidewater.query.server.SessionConventions.Meaning;
 import io.tidewater.query.server.Translations.Translated;
@@ -31,7 +35,9 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceServer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -50,7 +56,7 @@ final class QueryRunner implements AutoCloseable {
     private final SessionConventions conventions;
     private final DescriptionGate description;
     private final SessionRights rights;
-    private final Activity.Entry activity;
+    private final Sessions.Entry activity;
     private Instant messageArrival = Instant.EPOCH;
     private Instant transactionStart = Instant.EPOCH;
     private long transactions;
@@ -66,7 +72,7 @@ final class QueryRunner implements AutoCloseable {
         description = new DescriptionGate(shared.context(), reads);
         description.awaitFirstSnapshot();
         reads.latest().ifPresent(this::follow);
-        activity = shared.activity().register(client, environment.now());
+        activity = shared.activity().sessions().register(client, environment.now(), rights.connectionLimit());
     }
 
     void noteMessage() {
@@ -100,7 +106,14 @@ final class QueryRunner implements AutoCloseable {
     }
 
     PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
-        return rights.patiently(() -> describe(statement, query, declaredTypes));
+        StatementRun refused = shared.activity().begin(client, statement);
+        try {
+            return rights.patiently(() -> describe(statement, query, declaredTypes));
+        } catch (RuntimeException e) {
+            refused.failed(e);
+            refused.end(0);
+            throw e;
+        }
     }
 
     /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
@@ -144,16 +157,25 @@ final class QueryRunner implements AutoCloseable {
     }
 
     QueryRows run(PreparedQuery query, Values parameters) {
-        QueryRows rows =
-                execute(query, parameters, true, run -> compute(run, fetchCheck(query, run)), QueryRows::close);
+        StatementRun record = shared.activity().begin(client, query.statement());
+        QueryRows rows = execute(
+                query,
+                parameters,
+                true,
+                record,
+                run -> compute(run, fetchCheck(query, run), record),
+                discarded -> discarded.rows().close());
         query.ranWith(rows.fields());
         return rows;
     }
 
     Result explain(PreparedQuery query, Values parameters, Command.Explain options) {
+        StatementRun record = shared.activity().begin(client, query.statement());
         try {
-            return execute(query, parameters, options.analyze(), run -> explain(run, options), Result.Rows::close);
+            return execute(
+                    query, parameters, options.analyze(), record, run -> explain(run, options), Result.Rows::close);
         } finally {
+            record.end(0);
             activity.finished();
         }
     }
@@ -164,10 +186,18 @@ final class QueryRunner implements AutoCloseable {
     }
 
     private <T> T execute(
-            PreparedQuery query, Values parameters, boolean runs, Function<BoundQuery, T> action, Consumer<T> discard) {
+            PreparedQuery query,
+            Values parameters,
+            boolean runs,
+            StatementRun record,
+            Function<BoundQuery, T> action,
+            Consumer<T> discard) {
         long startNanos = environment.nanoTime();
         Instant start = environment.now();
-        var running = new RunningQuery(client.user(), () -> {
+        QueryPlan expected = query.reading().translated().plan();
+        Tenant tenant = tenant(expected);
+        record.runs(expected.form(), tenant, parameters);
+        var running = new RunningQuery(tenant, () -> {
             reads.checkWanted();
             reads.checkAge(startNanos);
         });
@@ -194,6 +224,7 @@ final class QueryRunner implements AutoCloseable {
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });
+        long workedBefore = running.workNanos();
         try {
             admitArrays(parameters);
             T result = rights.patiently(
@@ -201,14 +232,29 @@ final class QueryRunner implements AutoCloseable {
             if (!query.readsOnlyNodeState()) {
                 conventions.noteRead();
             }
+            record.worked(running.workNanos() - workedBefore);
             shared.meters().answered().increment();
             shared.meters().firstRow().record(environment.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             return result;
         } catch (RuntimeException e) {
             shared.meters().failed().increment();
             activity.finished();
-            throw e instanceof ReadException unreadable ? Failures.of(unreadable) : e;
+            RuntimeException failure = e instanceof ReadException unreadable ? Failures.of(unreadable) : e;
+            record.worked(running.workNanos() - workedBefore);
+            record.failed(failure);
+            record.end(0);
+            throw failure;
         }
+    }
+
+    private Tenant tenant(QueryPlan plan) {
+        SessionSettings settings = client.settings();
+        Map<String, String> marks = new HashMap<>();
+        if (!settings.role().equals(SessionSettings.NO_ROLE)) {
+            marks.put(SessionSettings.ROLE, settings.role());
+        }
+        plan.settingsRead().forEach(name -> settings.find(name).ifPresent(value -> marks.put(name, value)));
+        return new Tenant(client.user(), Map.copyOf(marks));
     }
 
     /** Their elements become objects several times over, before the query queues for a lane. */
@@ -342,7 +388,7 @@ final class QueryRunner implements AutoCloseable {
         };
     }
 
-    private QueryRows compute(BoundQuery query, Runnable checkStyle) {
+    private QueryRows compute(BoundQuery query, Runnable checkStyle, StatementRun record) {
         Answer answer = shared.router().answer(query);
         try {
             Snapshot snapshot = query.scope().snapshotIfRead();
@@ -355,6 +401,7 @@ final class QueryRunner implements AutoCloseable {
                     announce,
                     query.scope().changes(),
                     checkStyle,
+                    record,
                     activity::finished);
         } catch (RuntimeException e) {
             answer.close();

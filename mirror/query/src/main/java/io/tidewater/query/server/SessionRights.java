@@ -11,12 +11,14 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.Role;
 import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +33,8 @@ final class SessionRights {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private static final Duration POLL = Duration.ofMillis(20);
+
+    private static final Set<String> TIME_OUTS = Set.of("statement_timeout", "idle_in_transaction_session_timeout");
 
     private record Known(Grants grants, SourceAccess access, String role, Rights rights) {}
 
@@ -77,16 +81,29 @@ final class SessionRights {
                                 read.get().position(), read.get().database()));
     }
 
-    /** The role and the application's own settings that the source gives this user's sessions. Policies may read them. */
+    /** What the source gives this user's sessions: a role, time-outs, and the application's own settings, which policies may read. */
     Map<String, String> startingSettings(SourceAccess access) {
         Map<String, String> starting = new HashMap<>();
         Rights.of(client.user(), grants.get(), access).role().ifPresent(own -> {
-            starting.putAll(Maps.filterKeys(access.settingsOf(own.role()), SessionSettings::isCustom));
+            starting.putAll(Maps.filterKeys(
+                    access.settingsOf(own.role()), name -> TIME_OUTS.contains(name) || SessionSettings.isCustom(name)));
             if (!own.startsAs().equals(own)) {
                 starting.put(SessionSettings.ROLE, own.startsAs().role().name());
             }
         });
         return starting;
+    }
+
+    /** That of the user's role. As in PostgreSQL, a superuser has none. */
+    OptionalInt connectionLimit() {
+        return access(Optional.empty())
+                .flatMap(
+                        access -> Rights.of(client.user(), grants.get(), access).role())
+                .stream()
+                .map(RoleRights::role)
+                .filter(role -> !role.superuser() && role.connectionLimit() >= 0)
+                .mapToInt(Role::connectionLimit)
+                .findAny();
     }
 
     /**

@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.follow.Mirror;
+import io.tidewater.query.activity.Activity;
 import io.tidewater.query.warm.Workload;
 import java.util.function.Supplier;
 

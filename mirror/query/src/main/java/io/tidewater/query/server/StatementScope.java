@@ -102,7 +102,8 @@ final class StatementScope {
             case "indexes" -> StatusRows.indexes(snapshot(), rights, rows);
             case "views" -> StatusRows.views(namespace, rights, rows);
             case "tables" -> StatusRows.tables(snapshot(), rights, rows);
-            case "pg_stat_activity" -> shared.activity().list(client, rows);
+            case "pg_stat_activity" -> shared.activity().listSessions(client, rows);
+            case "statements" -> shared.activity().listCosts(client, rows);
             case "pg_settings" ->
                 client.settings()
                         .all()
@@ -176,10 +177,13 @@ final class StatementScope {
             case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
             case "#user_types" -> new CatalogRows(namespace, rights, searchPath()).typeDirectory();
             case "pg_backend_pid" -> client.processId();
-            case "pg_cancel_backend" ->
-                shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);
+            case "pg_cancel_backend" -> shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), false);
             case "pg_terminate_backend" ->
-                shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::terminate);
+                shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), true);
+            case "pg_stat_statements_reset" -> {
+                shared.activity().resetCosts(client);
+                yield "";
+            }
             default -> throw new IllegalArgumentException("Nothing computes the function " + function);
         };
     }

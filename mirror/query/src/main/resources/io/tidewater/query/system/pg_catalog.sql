@@ -223,7 +223,8 @@ CREATE TABLE pg_catalog.pg_stat_activity (
   state text,
   query text,
   backend_type text DEFAULT 'client backend',
-  lane text
+  lane text,
+  node text
 );
 
 CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
@@ -530,6 +531,8 @@ CREATE FUNCTION "#user_types" () RETURNS json LANGUAGE internal;
 CREATE FUNCTION pg_backend_pid() RETURNS int4 LANGUAGE internal;
 
 CREATE FUNCTION pg_cancel_backend(int4) RETURNS bool LANGUAGE internal;
+
+CREATE FUNCTION pg_stat_statements_reset () RETURNS text LANGUAGE internal;
 
 CREATE FUNCTION pg_terminate_backend(int4) RETURNS bool LANGUAGE internal;
 

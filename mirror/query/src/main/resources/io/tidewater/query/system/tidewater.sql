@@ -73,6 +73,27 @@ CREATE TABLE tidewater.indexes (
   bytes int8
 );
 
+CREATE TABLE tidewater.statements (
+  user_name name,
+  database name,
+  queryid int8,
+  query text,
+  calls int8,
+  errors int8,
+  rows int8,
+  total_exec_time float8,
+  min_exec_time float8,
+  max_exec_time float8,
+  mean_exec_time float8,
+  total_work_time float8
+);
+
+CREATE VIEW pg_catalog.pg_stat_statements AS
+SELECT
+  *
+FROM
+  tidewater.statements;
+
 CREATE VIEW tidewater.queries AS
 SELECT
   pid,
@@ -81,7 +102,8 @@ SELECT
   application_name,
   query_start AS started,
   lane,
-  query
+  query,
+  node
 FROM
   pg_catalog.pg_stat_activity
 WHERE

@@ -1,0 +1,16 @@
+# Limits for each role and tenant, and a record of queries
+
+**Problem.** Lanes were shared by user, and a pool is one user, so one tenant's backlog stood before every other tenant. `pg_stat_activity` and `pg_cancel_backend` knew one node, behind a load balancer any one. Nothing said what a statement cost, or who had read what.
+
+| choice | taken | not taken, and why |
+|---|---|---|
+| What is a tenant | The role, and the values of the settings that the plan reads | All custom settings: a trace id would make each request a tenant of its own. |
+| How places are shared | By user first, and then by tenant | One flat list of tenants: a user would get more places by varying a setting. |
+| Connection limit | On each node | Across nodes: each login would wait for all of them, or for a time-out when one is cut off. Replicas of PostgreSQL count their own too. |
+| Other nodes' activity | Asked for when someone looks | Gossiped: it would cost something all the time, and be stale. |
+| Failed runs | Counted, with their time | PostgreSQL leaves them out, which hides the statements that time out. |
+| The log | Off by default, one JSON line in the node's log | On: it holds queries' values, and at about 300 bytes a line, 10,000 queries a second write 3 MB a second. That figure is computed, not measured. |
+
+None of the other options was built. Counting costs each query one update of a map and two reads of its thread's clock.
+
+**Left open.** The memory for unread results is still shared by user alone.

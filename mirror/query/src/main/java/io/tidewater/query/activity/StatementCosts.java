@@ -1,0 +1,46 @@
+package io.tidewater.query.activity;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+
+/** What each form of statement has cost on this node since it started. The rarest are forgotten first. */
+final class StatementCosts {
+    private static final int MAX_FORMS = 5000;
+
+    record Key(String user, String database, StatementForm form) {}
+
+    /** The totals of some runs. Those that failed count too, since a time-out is the dearest of all. */
+    record Cost(long calls, long errors, long rows, long nanos, long leastNanos, long mostNanos, long workNanos) {
+        Cost plus(Cost other) {
+            return new Cost(
+                    calls + other.calls,
+                    errors + other.errors,
+                    rows + other.rows,
+                    nanos + other.nanos,
+                    Math.min(leastNanos, other.leastNanos),
+                    Math.max(mostNanos, other.mostNanos),
+                    workNanos + other.workNanos);
+        }
+    }
+
+    record Line(Key key, Cost cost) {}
+
+    private final Cache<Key, Cost> costs =
+            Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FORMS).build();
+
+    void add(Key key, Cost cost) {
+        costs.asMap().merge(key, cost, Cost::plus);
+    }
+
+    List<Line> seenBy(String viewer) {
+        return costs.asMap().entrySet().stream()
+                .filter(entry -> Sessions.mayControl(viewer, entry.getKey().user()))
+                .map(entry -> new Line(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    void reset() {
+        costs.invalidateAll();
+    }
+}
