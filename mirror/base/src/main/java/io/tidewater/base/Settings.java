@@ -87,6 +87,10 @@ public final class Settings {
     public static final Setting<OptionalLong> SOURCE_ROW_CACHE = automaticBytes(
             "source.row_cache",
             "PostgreSQL: capture's disk for recent rows of tables whose updates leave out large values. `auto` is 8GB.");
+    public static final Setting<Duration> SOURCE_MAX_TABLE_WAIT = duration(
+            "source.max_table_wait",
+            "1500ms",
+            "PostgreSQL: how long a commit waits while capture reads rows from the mirror. Past that, their table alone is held.");
     public static final Setting<Duration> SOURCE_AUDIT_INTERVAL = duration(
             "source.audit_interval",
             "5s",

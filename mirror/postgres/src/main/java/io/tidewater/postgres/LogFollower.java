@@ -1,5 +1,9 @@
 package io.tidewater.postgres;
 
+import com.google.common.collect.Streams;
+import io.tidewater.base.Settings;
+import io.tidewater.postgres.rows.RowIndex;
+import io.tidewater.postgres.rows.StreamWaits;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
@@ -85,7 +89,7 @@ final class LogFollower implements AutoCloseable {
     private final MirrorCatalog catalog;
     private final InPlaceDdl upkeep;
     private final Housekeeper housekeeper;
-    private final Copier copier;
+    private final Copier copier; private final StreamWaits waits;
     private final ChangeDecoder changes;
     private final StreamedTransactions streamed;
     private final SlotReader slot;
@@ -102,7 +106,7 @@ final class LogFollower implements AutoCloseable {
     private volatile long publishedPosition;
     private long receivedNanos;
     private volatile long silentNanos;
-    private volatile OptionalLong readingMirrorSince = OptionalLong.empty();
+    
     private int transaction;
     private long lastCommit;
     private String catalogKey;
@@ -139,10 +143,10 @@ final class LogFollower implements AutoCloseable {
                 context.environment(),
                 context.get(Settings.TABLES_RETENTION));
         this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
-        this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper);
+        this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper, new Published()); this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
         this.readers = readers;
         this.upkeep =
-                new InPlaceDdl(catalog, new StoredRows(mirrorWriter, this::atLastCommit), housekeeper::announceView);
+                new InPlaceDdl(catalog, new StoredRows(environment, mirrorWriter, waits, this::atLastCommit), housekeeper::announceView);
         this.auditor = new SourceAuditor(context.config(), database, receipts, catalog, housekeeper, new Published());
         boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
@@ -158,7 +162,7 @@ final class LogFollower implements AutoCloseable {
                 RowLimit.of(context.config()),
                 database.messagePrefix(),
                 receipts,
-                this::prefersCopy);
+                waits, () -> stage == Stage.REBUILDING);
         this.streamed =
                 new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
         this.lastCommit = start.from();
@@ -169,15 +173,6 @@ final class LogFollower implements AutoCloseable {
         this.stage = continued.isPresent()
                 ? Stage.REPLAYING
                 : start.recovery().isPresent() ? Stage.REBUILDING : Stage.FOLLOWING;
-    }
-
-    /**
-     * A resume starts some copies over, and a job that keeps making new tables would ask for one each time. So beside such
-     * a copy, a table that is newer than this follower is copied again instead. Nobody sees that while rebuilding.
-     */
-    private boolean prefersCopy(MirroredTable table) {
-        return stage == Stage.REBUILDING
-                || (table.id() >= start.catalog().nextId() && table.startedEmpty() && copier.wouldLoseMuch());
     }
 
     /** A PostgreSQL that is shutting down waits for the slot's reader to go. */
@@ -192,8 +187,12 @@ final class LogFollower implements AutoCloseable {
         housekeeper.fail(doubt);
     }
 
-    /** Called once. If it fails, this follower must still be closed. */
-    void begin() {
+    /**
+     * Called once. If it fails, this follower must still be closed.
+     *
+     * @param unindexed the tables whose rows the index lacks
+     */
+    void begin(List<MirroredTable> unindexed) {
         standbys.connect();
         receipts.connect();
         if (stage == Stage.REBUILDING) {
@@ -202,7 +201,12 @@ final class LogFollower implements AutoCloseable {
         start.continued().ifPresent(last -> {
             Supplier<Snapshot> mirror =
                     Suppliers.memoize(() -> readers.get().withPartialCopiesAt(new Position(last.position())));
-            last.copies().forEach(copy -> copier.resume(copy, mirror));
+            
+            for (MirroredTable table : unindexed) {
+                
+                if (!waits.finishOrHold(table, mirrorWriter.loadIndex(mirror.get(), table), RowIndex.WHY_NEEDED)) {
+                    catalog.copyAgain(table, RowIndex.WHY_NEEDED); } }
+last.copies().forEach(copy -> copier.resume(copy, mirror));
         });
         if (stage != Stage.REPLAYING) {
             lessons.unstreamedThrough = 0; // It was a place in another history.
@@ -226,9 +230,7 @@ final class LogFollower implements AutoCloseable {
             throw switchToText(e);
         } catch (DatabaseException e) {
             throw e.isMissingFunction() && !lessons.needsText ? switchToText(e) : e;
-        } finally {
-            readingMirrorSince = OptionalLong.empty();
-        }
+        } 
     }
 
     private ResumeRequest switchToText(RuntimeException cause) {
@@ -291,7 +293,7 @@ final class LogFollower implements AutoCloseable {
     }
 
     private Optional<Snapshot> atLastCommit() {
-        readingMirrorSince = OptionalLong.of(readingMirrorSince.orElse(environment.nanoTime()));
+        
         return stage == Stage.FOLLOWING
                 ? readers.get().withUnverifiedAt(new Position(lastCommit + start.positionShift()), Duration.ZERO)
                 : Optional.empty();
@@ -353,7 +355,7 @@ final class LogFollower implements AutoCloseable {
                 0,
                 Optional.empty());
         mirrorWriter.commit(position, timeMicros, () -> bookmark.toCursor(start.identity()));
-        commits.increment();
+        commits.increment(); waits.committed();
     }
 
     private void checkAgainstPublished(long end, long timeMicros) {
@@ -389,7 +391,7 @@ final class LogFollower implements AutoCloseable {
     Progress progress() {
         return new Progress(
                 start.recovery().filter(_ -> !hasPublished),
-                Stream.concat(auditor.status().stream(), copier.status().stream())
+                Streams.concat(auditor.status().stream(), copier.status().stream(), waits.problem().stream())
                         .toList(),
                 housekeeper.lockWait(),
                 standbys.problem().or(receipts::problem),
@@ -405,7 +407,7 @@ final class LogFollower implements AutoCloseable {
                 slot.standbyStretches(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
-                Duration.ofNanos(environment.nanoTime() - readingMirrorSince.orElse(environment.nanoTime())),
+                
                 slot.queue().streamedMessages());
     }
 
@@ -426,10 +428,19 @@ final class LogFollower implements AutoCloseable {
             long standbyStretches,
             long stalls,
             Duration streamSilence,
-            Duration mirrorRead,
+            
             long streamedMessages) {}
 
-    private final class Published implements SourceAuditor.Mirror {
+    private final class Published implements SourceAuditor.Mirror, Copier.Published {
+        @Override
+        public boolean takesCommits() { return stage != Stage.REBUILDING; }
+
+        @Override
+        public Snapshot atLastCommit() {
+            mirrorWriter.drain();
+            return open().withPartialCopiesAt(new Position(positionOf(lastCommit)));
+        }
+
         @Override
         public ExactReader open() {
             return readers.get();

@@ -155,7 +155,7 @@ public final class PostgresCaptureNode implements Node {
         if (source.isCreatingSlot()) {
             problems.add("Creating the replication slot, which waits for PostgreSQL's open transactions to end.");
         }
-        source.indexing().ifPresent(problems::add);
+        
         if (source.isThrottled()) {
             problems.add("Capture is waiting, because apply is more than source.max_pending_rows behind.");
         }
@@ -170,11 +170,6 @@ public final class PostgresCaptureNode implements Node {
             progress.standbyWait().ifPresent(problems::add);
             problems.addAll(progress.hostProblems());
             problems.addAll(progress.copies());
-            if (progress.mirrorRead().compareTo(NOTABLE_SILENCE) > 0) {
-                problems.add(
-                        "All tables have waited %d s while capture reads rows from the mirror, for a partition that comes or goes, or a renamed table or enum label."
-                                .formatted(progress.mirrorRead().toSeconds()));
-            }
             if (progress.streamSilence().compareTo(NOTABLE_STREAM_SILENCE) > 0) {
                 problems.add("PostgreSQL has sent no changes for %d s, though there is a commit each second."
                         .formatted(progress.streamSilence().toSeconds()));

@@ -80,7 +80,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private final RereadHints lessons = new RereadHints();
     private final LongAdder indexLoads = new LongAdder();
     private final LongAdder valueLookups = new LongAdder();
-    private @Nullable SlotLease lease;
+    private @Nullable SlotLease lease; private List<MirroredTable> unindexed = List.of();
     private volatile @Nullable Resumed resumed;
     private volatile @Nullable LogFollower follower;
     private volatile @Nullable SourceConnection creatingSlot;
@@ -147,7 +147,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 context.self().dataDir().resolve("row-index"),
                 start.run(),
                 start.continued().map(Bookmark::point));
-        var index = new RowIndex(disk, lessons.indexedTables);
+        var index = new RowIndex(context.environment(), disk, lessons.indexedTables, indexLoads);
         // A new copy of everything would start over at each resume, and the server may have lost its statistics.
         lessons.trackedTables.addAll(
                 OmittedValues.likelyTables(lease.link(), start.recovery().isEmpty()));
@@ -162,7 +162,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 index,
                 new OmittedValues(
                         context.environment(), lessons.trackedTables, recent, this::newestMirror, valueLookups));
-        recover(index, start);
+        unindexed = index.recover(start.catalog().tables().stream()
+                .filter(table -> start.continued().isPresent() && !start.catalog().isPending(table))
+                .toList());
     }
 
     private Server choosePrimary(Optional<SourceCursor> published) {
@@ -342,20 +344,6 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
     }
 
-    private void recover(RowIndex index, Start start) {
-        List<MirroredTable> readable = start.catalog().tables().stream()
-                .filter(table ->
-                        start.continued().isPresent() && !start.catalog().isPending(table))
-                .toList();
-        Supplier<Snapshot> mirror = Suppliers.memoize(() -> openMirror()
-                .withUnverifiedAt(new Position(start.published().orElseThrow().position()), Duration.ZERO)
-                .orElseThrow());
-        for (MirroredTable table : index.recover(readable, mirror)) {
-            LOG.info("Read {} from the mirror to index its rows", table.source());
-            indexLoads.increment();
-        }
-    }
-
     private Snapshot newestMirror() {
         ExactReader reader = openMirror();
         return reader.withPartialCopiesAt(Bookmark.newestCursor(context.config(), store)
@@ -382,7 +370,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     new MirrorWriter(sink, resumed.index(), resumed.omittedValues(), nextRowId),
                     this::openMirror);
             follower = current;
-            current.begin();
+            current.begin(unindexed);
         }
         if (highest.value() > Math.max(publishedPosition, start.from() + start.positionShift())) {
             throw new ResumeRequest("another node has seen later positions than the store has");
@@ -482,11 +470,6 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     /** Whether another node was reading the database when this one last tried. */
     boolean isStandingBy() {
         return standingBy;
-    }
-
-    /** See {@link RowIndex#loading}. */
-    Optional<String> indexing() {
-        return Optional.ofNullable(resumed).flatMap(it -> it.index().loading());
     }
 
     boolean isThrottled() {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One statement that changes many rows, for each of which capture must look something up. All tables wait for it. */
+/** One statement that changes many rows, for each of which capture must look something up.  */
 class BulkChangeTest extends OnEachVersion {
     @Test
     void theUpdatesOfAStreamedTransactionShareTheirLooksIntoTheMirror() throws IOException {
@@ -54,12 +54,12 @@ class BulkChangeTest extends OnEachVersion {
     }
 
     @Test
-    void soDoThoseThatAResumedCopyHasHeld() throws IOException {
+    void theUpdatesThatAResumedCopyHasHeldShareTheirLooks() throws IOException {
         assertThat(lookupsAfterResumingACopy(400)).isLessThan(10);
     }
 
     @Test
-    void soDoTheLaterOnesOfATableThatIsBeingCopied() throws IOException {
+    void laterUpdatesOfATableUnderCopyShareTheirLooks() throws IOException {
         assertThat(lookupsAfterResumingACopy(1)).as("looks into the mirror").isLessThan(10);
     }
 
@@ -78,7 +78,7 @@ class BulkChangeTest extends OnEachVersion {
         rig.sql("UPDATE docs SET archived = true WHERE id <= " + held);
         long end =
                 Long.parseLong(rig.query("SELECT pg_current_wal_lsn() - '0/0'").getFirst());
-        CompletableFuture<Void> keys = holdReadsOfRows();
+        CompletableFuture<Void> keys = rig.holdReadsOfRows();
         try {
             rig.startCapture();
             Eventually.until(
@@ -99,18 +99,6 @@ class BulkChangeTest extends OnEachVersion {
         return rig.report().gauge("large_value_lookups_total").orElseThrow();
     }
 
-    /** Until the result is completed. */
-    private CompletableFuture<Void> holdReadsOfRows() {
-        var released = new CompletableFuture<Void>();
-        rig.store.follow((verb, key) -> {
-            if (verb == FaultyStore.Verb.GET && key.startsWith("changes/")) {
-                released.join();
-            }
-            return FaultyStore.Fault.NONE;
-        });
-        return released;
-    }
-
     /** Stepping over the rows that went before would take five billion steps, for either half. */
     @Test
     void manyRowsWithoutAKeyAreDeletedWhetherEqualOrNot() {
@@ -120,74 +108,5 @@ class BulkChangeTest extends OnEachVersion {
                 "DELETE FROM hits; INSERT INTO hits VALUES (1), (1)",
                 "DELETE FROM hits WHERE ctid = (SELECT min(ctid) FROM hits)");
         assertThat(rig.contents().get("hits")).containsExactly("1");
-    }
-
-    @Test
-    void statusSaysThatAllWaitForTheRowsOfAPartition() {
-        assumeTrue(version == 18, "It waits for five seconds, and PostgreSQL plays little part.");
-        rig.sql("""
-                CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
-                CREATE TABLE one PARTITION OF t FOR VALUES IN (1); CREATE TABLE two PARTITION OF t FOR VALUES IN (2);
-                INSERT INTO t VALUES (1), (2)""");
-        rig.start();
-        CompletableFuture<Void> seen = holdReadsOfRows();
-        try {
-            rig.sql("DROP TABLE one");
-            rig.awaitProblem("while capture reads rows from the mirror, for a partition");
-        } finally {
-            seen.complete(null);
-        }
-        rig.assertMirrored();
-    }
-
-    /** The rows are never read, which stands for a table that takes longer than any promise allows. */
-    @ParameterizedTest
-    @ValueSource(strings = {"DELETE FROM hits", "DROP TABLE one"})
-    @KnownBug(
-            value = "All tables wait while capture reads a table's rows from the mirror",
-            failsWith = "the later commit")
-    void anotherTableGoesOnMeanwhile(String statement) {
-        assumeTrue(version == 18, "It waits for seconds, and PostgreSQL plays little part.");
-        rig.sql("""
-                CREATE TABLE hits AS SELECT 1 AS n; CREATE TABLE other (id int PRIMARY KEY);
-                CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
-                CREATE TABLE one PARTITION OF t FOR VALUES IN (1); CREATE TABLE two PARTITION OF t FOR VALUES IN (2);
-                INSERT INTO t VALUES (1), (2)""");
-        rig.start();
-        CompletableFuture<Void> read = holdReadsOfRows();
-        try {
-            rig.sql(statement, "INSERT INTO other VALUES (1)");
-            long end = PostgresCaptureNode.positionOf(rig.endOfLog(), rig.config(), rig.store);
-            rig.tick();
-            long start = System.nanoTime();
-            Eventually.until(
-                    "it is published, or three seconds have passed",
-                    () -> publishedPosition() > end || System.nanoTime() - start > 3e9);
-            assertThat(publishedPosition()).as("the later commit").isGreaterThan(end);
-        } finally {
-            read.complete(null);
-        }
-    }
-
-    private long publishedPosition() {
-        return Bookmark.newestCursor(rig.config(), rig.store)
-                .orElseThrow()
-                .position()
-                .value();
-    }
-
-    @Test
-    void statusNamesTheTableThatIsBeingIndexed() {
-        rig.sql("CREATE TABLE hits AS SELECT generate_series(1, 10) AS n");
-        rig.start();
-        CompletableFuture<Void> seen = holdReadsOfRows();
-        try {
-            rig.sql("DELETE FROM hits WHERE n = 1");
-            rig.awaitProblem("All tables wait while capture indexes the rows of public.hits");
-        } finally {
-            seen.complete(null);
-        }
-        rig.assertMirrored();
-        assertThat(rig.report().problems()).noneMatch(problem -> problem.contains("indexes"));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.ClusterConfig;
@@ -82,7 +83,7 @@ final class MirrorRig implements AutoCloseable {
         this.folder = folder;
         this.config = ClusterConfig.generate(
                 TestNodes.onLoopback(Role.CAPTURE, 1, folder),
-                Map.of("source.url", url(), "capture.interval", "10ms", "source.copy_workers", "2"));
+                Map.of("source.url", url(), "capture.interval", "10ms", "source.copy_workers", "2", "source.max_table_wait", System.getProperty("test.tableWait", "10m")));
         reconnect();
     }
 
@@ -212,6 +213,18 @@ final class MirrorRig implements AutoCloseable {
         Eventually.until(
                 "capture reports: " + words,
                 () -> String.join(" ", report().problems()).contains(words));
+    }
+
+    /** Makes every read of the mirror's rows wait until the result is completed. */
+    CompletableFuture<Void> holdReadsOfRows() {
+        var released = new CompletableFuture<Void>();
+        store.follow((verb, key) -> {
+            if (verb == FaultyStore.Verb.GET && key.startsWith("changes/")) {
+                released.join();
+            }
+            return FaultyStore.Fault.NONE;
+        });
+        return released;
     }
 
     /** Holds the copy of one table or partition at a page. It is opened when the test ends, at the latest. */

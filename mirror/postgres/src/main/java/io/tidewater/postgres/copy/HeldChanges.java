@@ -25,8 +25,9 @@ final class HeldChanges implements AutoCloseable {
      */
     record Change(long commit, int transaction, Operation operation, boolean isPartial, byte[] row) {
         Change(long commit, int transaction, Operation operation, RowWriter row) {
-            this(commit, transaction, operation, false, row.toArray());
-        }
+            this(commit, transaction, operation, false, row.toArray()); }
+
+ PartialUpdate update() { return PartialUpdate.fromBytes(row, 0); }
     }
 
     private final Supplier<Path> files;
@@ -87,7 +88,7 @@ final class HeldChanges implements AutoCloseable {
                 .limit(LOOK_AHEAD)
                 .map(HeldChanges::parse)
                 .filter(Change::isPartial)
-                .map(change -> PartialUpdate.fromBytes(change.row(), 0).formerKey())
+                .map(change -> change.update().formerKey())
                 .toList();
     }
 

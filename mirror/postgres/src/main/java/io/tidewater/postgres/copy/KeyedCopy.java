@@ -152,12 +152,8 @@ final class KeyedCopy extends TableCopy {
         }
     }
 
-    /**
-     * Returns false if the mirror should have the row, and lacks it.
-     *
-     * @param upcoming the former keys of the updates that follow
-     */
-    boolean change(
+    @Override
+boolean change(
             MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         workshop.mirrorWriter.omittedValues().requireTracked(table);
         if (loading != null) {
@@ -300,7 +296,7 @@ final class KeyedCopy extends TableCopy {
             HeldChanges.Change change = held.remove();
             if (!change.isPartial()) {
                 pass(table, change.transaction(), change.operation(), change.row(), change.row().length);
-            } else if (!pass(table, change.transaction(), PartialUpdate.fromBytes(change.row(), 0), held::formerKeys)) {
+            } else if (!pass(table, change.transaction(), change.update(), held::formerKeys)) {
                 throw new StartOver("an updated row was not in its copy");
             }
             commit = change.commit();

@@ -1,5 +1,8 @@
 package io.tidewater.postgres.copy;
 
+import io.tidewater.postgres.rows.PartialUpdate;
+import java.util.function.Supplier;
+import java.util.List;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.table.row.Operation;
@@ -11,7 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pieces of one table's copy to the stream. It runs on capture's thread. */
-abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, KeylessCopy, ColumnRefill {
+abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, KeylessCopy, ColumnRefill, HeldTable {
     /** How much of the held changes one step passes on. */
     static final int BYTES_PER_STEP = 4 << 20;
 
@@ -60,6 +63,13 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
     abstract void change(MirroredTable table, long commit, int transaction, Operation operation, RowWriter row);
 
     /**
+     * Returns false if the omitted values cannot be had.
+     *
+     * @param upcoming the former keys of the updates that follow
+     */
+    boolean change(MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) { return false; }
+
+    /**
      * @param streamedThrough the end of the last commit that the stream has brought
      * @param piecesAhead how many may be read before their turn
      */
@@ -78,7 +88,7 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
     }
 
     /** Whether a survey has found the table as the catalog has it. */
-    final boolean hasProvenDescription() {
+    boolean hasProvenDescription() {
         return !next.equals(PageSweep.Place.START)
                 || (sweep != null && sweep.pagesLeft().isPresent());
     }

@@ -1,5 +1,8 @@
 package io.tidewater.postgres.decode;
 
+import java.util.function.BooleanSupplier;
+import io.tidewater.postgres.rows.RowScan;
+import io.tidewater.postgres.rows.StreamWaits;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.postgres.copy.Copier;
@@ -46,15 +49,14 @@ public final class ChangeDecoder {
     private final LookAhead lookAhead;
     private final String noticePrefix;
     private final Receipts receipts;
-    private final Predicate<MirroredTable> prefersCopy;
+    private final StreamWaits waits; private final BooleanSupplier isRebuilding;
     private final DoubtfulNotices doubtful;
     private final Map<Long, RelationLayout> relations = new HashMap<>();
     private final Map<Long, RowEvents> decoders = new HashMap<>();
     private final RowEvents.Scratch scratch;
     private final RowEvents.Scratch aheadScratch;
     private final RowLimit limit;
-    private final RowEvents.Changes toMirror;
-    private final RowEvents.Changes toCopy;
+    private final Router router = new Router();
     private long catalogRevision = -1;
 
     private int transaction;
@@ -62,15 +64,17 @@ public final class ChangeDecoder {
     private boolean alreadyPublished;
     private boolean listed;
 
-    /** Why the change in hand cannot be passed on, should it turn out so. */
+    /** Whether the change in hand goes to the copier instead of the mirror. */
+ private boolean isDiverted;
+
+ /** Why the change in hand cannot be passed on, should it turn out so. */
     private String misfit = MISFIT;
 
     /**
      * @param announce asks for a fresh description of the table with an oid
      * @param facts takes the same requests for the database's attributes
-     * @param prefersCopy whether copying a table again costs less than a resume, if its rows turn out to need an index
-     *     or notes
-     */
+     * @param isRebuilding whether everything is being copied, so that nobody sees a table being copied again
+*/
     public ChangeDecoder(
             MirrorCatalog catalog,
             InPlaceDdl upkeep,
@@ -82,8 +86,7 @@ public final class ChangeDecoder {
             RowLimit limit,
             String noticePrefix,
             Receipts receipts,
-            Predicate<MirroredTable> prefersCopy) {
-        this.prefersCopy = prefersCopy;
+            StreamWaits waits, BooleanSupplier isRebuilding) { this.waits = waits; this.isRebuilding = isRebuilding;
         this.receipts = receipts;
         this.lookAhead = lookAhead;
         this.limit = limit;
@@ -97,51 +100,35 @@ public final class ChangeDecoder {
         this.noticePrefix = noticePrefix;
         this.upkeep = upkeep;
         this.doubtful = new DoubtfulNotices(catalog, upkeep, announce, facts);
-        this.toMirror = new RowEvents.Changes() {
-            @Override
-            public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
-                return (operation != Operation.DELETE || mayDelete(table))
-                        && mirrorWriter.row(table, operation, row.buffer(), 0, row.length());
-            }
+        }
 
-            @Override
-            public boolean accept(MirroredTable table, PartialUpdate update) {
-                if (update.omitted().stream()
-                        .anyMatch(index -> Refill.since(table.schema().columns().get(index))
-                                .isPresent())) {
-                    return misfit("an update left out a large value of a column that is being read again");
-                }
-                if (!mayComplete(table)) {
-                    return false;
-                }
-                Optional<byte[]> row = mirrorWriter
-                        .omittedValues()
-                        .complete(table, update, () -> upcomingKeys(table))
-                        .filter(whole -> whole.length <= limit.bytes());
-                if (row.isEmpty()) {
-                    return misfit("an update left out a large value that the mirror lacks, or makes its row too large");
-                }
-                boolean moves = update.changesKey(table.schema());
-                return (!moves
-                                || mirrorWriter.row(
-                                        table, Operation.DELETE, update.formerKey(), 0, update.formerKey().length))
-                        && mirrorWriter.row(
-                                table, moves ? Operation.INSERT : Operation.UPDATE, row.get(), 0, row.get().length);
+    /** Takes the changes of a table to where they belong. One that cannot wait for its rows holds the table, and goes there. */
+    private final class Router implements RowEvents.Changes {
+        @Override
+        public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
+            if (!isDiverted && operation == Operation.DELETE && !mayDelete(table)) {
+                return false;
             }
-        };
-        this.toCopy = new RowEvents.Changes() {
-            @Override
-            public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
+            if (isDiverted) {
                 copier.change(table, startOfCommit, transaction, operation, row);
                 return true;
             }
+            return mirrorWriter.row(table, operation, row.buffer(), 0, row.length());
+        }
 
-            @Override
-            public boolean accept(MirroredTable table, PartialUpdate update) {
-                return mayComplete(table)
-                        && copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table));
+        @Override
+        public boolean accept(MirroredTable table, PartialUpdate update) {
+            if (update.omitted().stream().anyMatch(index -> Refill.since(table.schema().columns().get(index)).isPresent())) {
+                return misfit("an update left out a large value of a column that is being read again");
             }
-        };
+            if (!mayComplete(table, update)) {
+                return false;
+            }
+            boolean fits = waits.outlast(table, () -> isDiverted
+                    ? copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table))
+                    : mirrorWriter.update(table, update, () -> upcomingKeys(table), limit));
+            return fits || misfit("an update left out a large value that the mirror lacks, or makes its row too large");
+        }
     }
 
     /** @param published whether the mirror has this transaction, so that only a resumed copy still needs it */
@@ -255,14 +242,13 @@ public final class ChangeDecoder {
             stray(leaf);
             return;
         }
-        boolean isCopied = catalog.isClosed(table) || table.lacks(leaf);
-        if (isCopied ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
+        isDiverted = catalog.isClosed(table) || table.lacks(leaf); if (isDiverted ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
             return;
         }
         try {
             RowEvents events = decoderOf(leaf, table);
             misfit = events == null ? "its columns in the log are not those of its description" : MISFIT;
-            if (events == null || !events.decode(type, message, isCopied ? toCopy : toMirror)) {
+            if (events == null || !events.decode(type, message, router)) {
                 announce.accept(table.source().oid());
                 catalog.copyAgain(table, misfit);
             }
@@ -271,24 +257,40 @@ public final class ChangeDecoder {
         }
     }
 
-    /** False if the table is to be copied again, and indexed meanwhile. */
+    /**
+     * The first delete from a table without a key takes a resume, to index its rows as of a published commit. Where a resume
+     * would lose much, the table is held or copied instead. Returns false for the copy.
+     */
     private boolean mayDelete(MirroredTable table) {
-        if (table.schema().hasRowId()
-                && !mirrorWriter.indexesRows(table)
-                && prefersCopy.test(table)
-                && mirrorWriter.startIndexing(table)) {
-            return misfit(RowIndex.WHY_NEEDED);
+        if (!table.schema().hasRowId() || mirrorWriter.indexesRows(table)) {
+            return true;
+        }
+        isDiverted = copier.wouldLoseMuch() && copier.hold(table, RowIndex.WHY_NEEDED);
+        return !(isRebuilding.getAsBoolean() && mirrorWriter.startIndexing(table)) || misfit(RowIndex.WHY_NEEDED);
+    }
+
+    /** The same for the first update that leaves out large values. A slow look for those holds the table too. */
+    private boolean mayComplete(MirroredTable table, PartialUpdate update) {
+        OmittedValues values = mirrorWriter.omittedValues();
+        if (isRebuilding.getAsBoolean()) {
+            return !values.startTracking(table) || misfit(OmittedValues.WHY_NEEDED);
+        }
+        if (!isDiverted && !values.knows(table, update)) {
+            isDiverted = (values.tracks(table) ? isSlowToLookUp(table, update) : copier.wouldLoseMuch())
+                    && copier.hold(table, OmittedValues.WHY_NEEDED);
         }
         return true;
     }
 
-    /** False if the table is to be copied again, and its rows noted meanwhile. */
-    private boolean mayComplete(MirroredTable table) {
-        OmittedValues values = mirrorWriter.omittedValues();
-        if (!values.tracks(table) && prefersCopy.test(table) && values.startTracking(table)) {
-            return misfit("its updates leave out large values, so its rows must be noted");
+    private boolean isSlowToLookUp(MirroredTable table, PartialUpdate update) {
+        try (RowScan scan = mirrorWriter.omittedValues().lookUp(table, update, upcomingKeys(table))) {
+            return waits.attempt(table, scan) == RowScan.Outcome.UNFINISHED;
         }
-        return true;
+    }
+
+    /** Whether rows that were passed on while their transaction was open are still in their right place. */
+    boolean takesEarlyRows(MirroredTable table) {
+        return !catalog.isClosed(table) && !mirrorWriter.notesRows(table);
     }
 
     private boolean misfit(String reason) {

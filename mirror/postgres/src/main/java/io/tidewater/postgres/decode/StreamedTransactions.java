@@ -123,7 +123,7 @@ public final class StreamedTransactions implements AutoCloseable {
                 case ExpectedTables.Noticed noticed -> changes.notice(noticed.logged());
                 case ExpectedTables.Truncated truncated -> changes.noteTruncation(truncated.leaves());
                 case ExpectedTables.Assumed assumed -> {
-                    if (!assumed.table().equals(changes.writing(assumed.leaf()))) {
+                    if (!assumed.table().equals(changes.writing(assumed.leaf())) || (!published && !changes.takesEarlyRows(assumed.table()))) {
                         throw new ReadAgain(assumed.table().source() + " changed while it was open");
                     }
                 }

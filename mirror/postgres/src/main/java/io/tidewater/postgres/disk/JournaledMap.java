@@ -154,7 +154,7 @@ public final class JournaledMap implements AutoCloseable {
         });
     }
 
-    /** Adds what was so at the commit that it went back to. Only before the first change. */
+    /** Adds an entry that no resume takes back. */
     public void restore(byte[] key, byte[] value) {
         inUse = true;
         write(batch -> batch.put(key, value));

@@ -60,6 +60,9 @@ public final class RecentValues implements AutoCloseable {
         });
     }
 
+    /** Whether rows that take so many bytes in the store's files would leave most of the room to others. */
+    public boolean hasRoomFor(long storedBytes) { return storedBytes <= generationBytes; }
+
     public Optional<byte[]> get(byte[] key) {
         return generations.stream()
                 .flatMap(it -> it.store.use((map, _) -> Optional.ofNullable(map.get(key))).stream())

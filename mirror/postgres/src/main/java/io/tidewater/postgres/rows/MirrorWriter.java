@@ -1,5 +1,7 @@
 package io.tidewater.postgres.rows;
 
+import io.tidewater.scan.snapshot.Snapshot;
+import java.util.List;
 import io.tidewater.base.Position;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.postgres.schema.MirroredTable;
@@ -108,6 +110,21 @@ public final class MirrorWriter {
         }
     }
 
+    /**
+     * Returns false if the mirror lacks the omitted values, or they make the row too large.
+     *
+     * @param upcoming see {@link OmittedValues#complete}
+     */
+    public boolean update(MirroredTable table, PartialUpdate update, Supplier<List<byte[]>> upcoming, RowLimit limit) {
+        byte[] whole = omittedValues.complete(table, update, upcoming).orElse(null);
+        if (whole == null || whole.length > limit.bytes()) {
+            return false;
+        }
+        boolean moves = update.changesKey(table.schema());
+        return (!moves || row(table, Operation.DELETE, update.formerKey(), 0, update.formerKey().length))
+                && row(table, moves ? Operation.INSERT : Operation.UPDATE, whole, 0, whole.length);
+    }
+
     public OmittedValues omittedValues() {
         return omittedValues;
     }
@@ -160,8 +177,7 @@ public final class MirrorWriter {
         }
 
         public boolean accepts(MirroredTable table) {
-            return !index.covers(table)
-                    && !omittedValues.tracks(table)
+            return !notesRows(table)
                     && !unsettled.contains(table.id())
                     && !table.isPartial();
         }
@@ -201,6 +217,12 @@ public final class MirrorWriter {
     public boolean indexesRows(MirroredTable table) {
         return index.covers(table);
     }
+
+    /** Whether each of its rows goes to capture's disk too, in commit order. */
+    public boolean notesRows(MirroredTable table) { return index.covers(table) || omittedValues.tracks(table); }
+
+    /** See {@link RowIndex#load}. */
+    public RowScan loadIndex(Snapshot mirror, MirroredTable table) { return index.load(mirror, table); }
 
     /** Rows that its copy has passed on may await the next commit. */
     public void noteCopied(int tableId) {

@@ -44,7 +44,10 @@ import org.jspecify.annotations.Nullable;
  * not there is still as the mirror has it. It runs on capture's thread.
  */
 public final class OmittedValues implements AutoCloseable {
-    /** A snapshot's files are removed some time after they are replaced. */
+    /** Why a table is held or copied again. */
+ public static final String WHY_NEEDED = "its updates leave out large values, which must be looked up";
+
+ /** A snapshot's files are removed some time after they are replaced. */
     private static final Duration SNAPSHOT_LIFE = Duration.ofMinutes(1);
 
     private final Environment environment;
@@ -130,16 +133,46 @@ public final class OmittedValues implements AutoCloseable {
         TableSchema schema = table.schema();
         List<Value> key = RowParts.key(schema, update.formerKey(), 0);
         Optional<byte[]> noted = recent.get(entry(schema, key)).or(() -> {
-            Stream<List<Value>> others = upcoming.get().stream()
-                    .flatMap(row -> RowParts.keyIfWhole(schema, row, 0).stream())
-                    .distinct()
-                    .filter(other -> recent.get(entry(schema, other)).isEmpty());
-            fetch(schema, Stream.concat(Stream.of(key), others).toList());
-            return recent.get(entry(schema, key));
+            fetch(table, unknownKeys(schema, update, upcoming.get()));
+return recent.get(entry(schema, key));
         });
         return noted.map(bytes -> valuesOf(schema, bytes))
                 .filter(values -> update.omitted().stream().allMatch(index -> values.get(index) != null))
                 .map(values -> update.completedFrom(schema, values));
+    }
+
+    /** Whether {@link #complete} needs no look into the mirror. */
+    public boolean knows(MirroredTable table, PartialUpdate update) {
+        return tracks(table) && recent.get(entry(table.schema(), RowParts.key(table.schema(), update.formerKey(), 0))).isPresent();
+    }
+
+    /** What {@link #complete} would look up, for a tracked table. It is good only until the next commit. */
+    public RowScan lookUp(MirroredTable table, PartialUpdate update, List<byte[]> upcoming) {
+        lookups.increment();
+        return noting(currentMirror(), table.schema(), unknownKeys(table.schema(), update, upcoming));
+    }
+
+    /**
+     * The same for a held table, which is tracked from now on.
+     *
+     * @param exact has all its changes so far
+     * @param mayNoteAll whether to note every row if there is room, which spares all later looks
+     */
+    public RowScan lookUpHeld(Snapshot exact, MirroredTable table, PartialUpdate update, List<byte[]> upcoming, boolean mayNoteAll) {
+        lookups.increment();
+        if (startTracking(table)) {
+            mirror = null; // It lacks rows that were not noted.
+        }
+        boolean all = mayNoteAll && recent.hasRoomFor(exact.summary(table.id()).targetBytes());
+        return noting(exact, table.schema(), all ? List.of() : unknownKeys(table.schema(), update, upcoming));
+    }
+
+    private List<List<Value>> unknownKeys(TableSchema schema, PartialUpdate update, List<byte[]> upcoming) {
+        Stream<List<Value>> others = upcoming.stream()
+                .flatMap(row -> RowParts.keyIfWhole(schema, row, 0).stream())
+                .distinct()
+                .filter(other -> recent.get(entry(schema, other)).isEmpty());
+        return Stream.concat(Stream.of(RowParts.key(schema, update.formerKey(), 0)), others).toList();
     }
 
     /** Columns may have come and gone since the row was noted. */
@@ -157,49 +190,48 @@ public final class OmittedValues implements AutoCloseable {
         return values;
     }
 
-    private void fetch(TableSchema now, List<List<Value>> keys) {
+    private void fetch(MirroredTable table, List<List<Value>> keys) {
         lookups.increment();
-        try {
-            fetchFrom(currentMirror(), now, keys);
-            if (recent.get(entry(now, keys.getFirst())).isPresent()) {
-                return;
+        for (int attempt = 0; attempt < 2 && recent.get(entry(table.schema(), keys.getFirst())).isEmpty(); attempt++) {
+            if (attempt > 0) {
+                mirror = null; // It has expired, or is older than the piece of a copy that brought the row.
             }
-        } catch (ReadException e) {
-            if (e.reason() != ReadException.Reason.EXPIRED) {
-                throw new UserError("Cannot look up a large value: " + e.getMessage(), e);
+            try (RowScan scan = noting(currentMirror(), table.schema(), keys)) {
+                var _ = scan.finish(table);
             }
         }
-        mirror = null; // It has expired, or is older than the piece of a copy that brought the row.
-        fetchFrom(currentMirror(), now, keys);
     }
 
-    private void fetchFrom(Snapshot snapshot, TableSchema now, List<List<Value>> keys) {
-        TableSchema schema = snapshot.tables().stream()
+    /** @param keys none for every row */
+    private RowScan noting(Snapshot snapshot, TableSchema now, List<List<Value>> keys) {
+        List<RowScan.Part> parts = snapshot.tables().stream()
                 .filter(table -> table.id() == now.id())
-                .findFirst()
-                .orElse(null);
-        if (schema == null) {
-            return;
-        }
+                .map(schema -> noting(schema, now, keys))
+                .toList();
+        return new RowScan(environment, snapshot, parts, () -> {});
+    }
+
+    private RowScan.Part noting(TableSchema schema, TableSchema now, List<List<Value>> keys) {
         // A key's type may have been widened since, and then its values have another form.
         boolean sameForm = Streams.zip(
                         schema.keyColumns().stream(),
                         now.keyColumns().stream(),
                         (a, b) -> a.type().isLong() == b.type().isLong())
                 .allMatch(it -> it);
-        List<Filter> parts = IntStream.range(0, sameForm ? schema.keyColumnIds().size() : 0)
+        List<Filter> parts = IntStream.range(0, sameForm && !keys.isEmpty() ? schema.keyColumnIds().size() : 0)
                 .<Filter>mapToObj(i -> new Filter.In(
                         schema.keyColumnIds().get(i),
                         keys.stream().map(key -> key.get(i)).distinct().toList()))
                 .toList();
         ScanRequest request = ScanRequest.of(
                 schema.id(), schema.columns().stream().map(Column::id).toList(), new Filter.And(parts));
-        // One cursor, which reads ahead, since several could each hold a huge value.
-        Scan.Cursor cursor = snapshot.scan(List.of(request), Cancellation.NONE)
-                .getFirst()
-                .open()
-                .cursor();
-        MirrorRows.forEach(cursor, row -> noteUnlessNewer(schema, row));
+        var writer = new RowWriter();
+        return new RowScan.Part(request, (_, columns, row) -> {
+            writer.begin(columns.size());
+            columns.forEach(column -> writer.add(column.value(row)));
+            noteUnlessNewer(schema, writer);
+            return true;
+        });
     }
 
     private void noteUnlessNewer(TableSchema schema, RowWriter row) {

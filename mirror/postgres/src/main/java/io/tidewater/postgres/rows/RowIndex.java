@@ -1,5 +1,7 @@
 package io.tidewater.postgres.rows;
 
+import java.util.concurrent.atomic.LongAdder;
+import io.tidewater.base.Environment;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
@@ -35,7 +37,7 @@ import java.util.function.Supplier;
  * resume; what it lacks is read from the mirror. Most such tables only ever grow, so it covers one only once a row has been deleted from it.
  */
 public final class RowIndex {
-    /** Why a table that has rows in the mirror is copied again. */
+    /** Why a table is held or copied again. */
     public static final String WHY_NEEDED = "rows are deleted from it, and without a key they must be indexed";
 
     /** A key is the table's id, a 128-bit hash of the row, and the row's id. */
@@ -48,7 +50,7 @@ public final class RowIndex {
     /** Before a table's oid, the key which says that all its rows are here. */
     private static final byte COMPLETE = (byte) 0xFE;
 
-    private final JournaledMap map;
+    private final Environment environment; private final LongAdder loads; private final JournaledMap map;
     private final Set<Long> coveredOids;
 
     /**
@@ -60,20 +62,20 @@ public final class RowIndex {
             .maximumSize(REMEMBERED_CONTENTS)
             .build();
 
-    private volatile Optional<String> loading = Optional.empty();
+    
 
     /** @param coveredOids the tables to cover, to which it adds those that the next index must */
-    public RowIndex(JournaledMap map, Set<Long> coveredOids) {
+    public RowIndex(Environment environment, JournaledMap map, Set<Long> coveredOids, LongAdder loads) { this.environment = environment; this.loads = loads;
         this.map = map;
         this.coveredOids = coveredOids;
     }
 
     /**
-     * Makes it match the last published commit. Returns the tables that had to be read for that.
+     * Makes it match the last published commit. Returns the tables that must be {@linkplain #load loaded} for that.
      *
      * @param tables those that can be read there
      */
-    public List<MirroredTable> recover(List<MirroredTable> tables, Supplier<Snapshot> mirror) {
+    public List<MirroredTable> recover(List<MirroredTable> tables) {
         map.recover();
         Set<Long> complete = new HashSet<>();
         byte[] end = {COMPLETE + 1};
@@ -88,26 +90,9 @@ public final class RowIndex {
                 .filter(table ->
                         covers(table) && !complete.contains(table.source().oid()))
                 .toList();
-        try {
-            lacking.forEach(table -> load(table, mirror));
-        } finally {
-            loading = Optional.empty();
-        }
+        lacking.forEach(table -> complete.add(table.source().oid()));
         Sets.difference(coveredOids, complete).forEach(oid -> map.restore(completeKey(oid), NO_VALUE));
         return lacking;
-    }
-
-    /** A sentence on the table that is being read from the mirror, if one is. Any thread may ask. */
-    public Optional<String> loading() {
-        return loading;
-    }
-
-    private void noteLoaded(MirroredTable table, long rows) {
-        loading = Optional.of(String.format(
-                Locale.ROOT,
-                "All tables wait while capture indexes the rows of %s, which has no primary key: %,d so far.",
-                table.source(),
-                rows));
     }
 
     public boolean covers(MirroredTable table) {
@@ -124,33 +109,24 @@ public final class RowIndex {
         return news;
     }
 
-    private void load(MirroredTable table, Supplier<Snapshot> mirror) {
-        long rows = 0;
-        noteLoaded(table, rows);
+    /** Covers a table from a snapshot that has all its changes so far. None may follow until the scan is done. */
+    RowScan load(Snapshot mirror, MirroredTable table) {
+        loads.increment();
+        coveredOids.add(table.source().oid());
         deleteRows(table);
-        List<Column> columns = table.schema().columns();
-        ScanRequest all =
-                ScanRequest.of(table.id(), columns.stream().map(Column::id).toList(), Filter.TRUE);
-        Scan.Cursor cursor = mirror.get()
-                .scan(List.of(all), Cancellation.NONE)
-                .getFirst()
-                .open()
-                .cursor();
         var writer = new RowWriter();
-        for (Batch batch = cursor.next(); batch != null; batch = cursor.next()) {
-            List<ColumnVector> vectors = batch.columns();
-            for (int row = 0; row < batch.size(); row++) {
-                writer.begin(columns.size());
-                for (ColumnVector vector :
-                        vectors.subList(0, table.source().columns().size())) {
-                    writer.add(vector.value(row));
-                }
-                long id = ((LongVector) vectors.getLast()).get(row);
-                map.restore(key(table, writer.addLong(0).buffer(), 0, writer.length(), id), NO_VALUE);
+        RowScan.Action add = (now, columns, row) -> {
+            writer.begin(columns.size());
+            for (ColumnVector column : columns.subList(0, columns.size() - 1)) {
+                writer.add(column.value(row));
             }
-            rows += batch.size();
-            noteLoaded(table, rows);
-        }
+            long id = ((LongVector) columns.getLast()).get(row);
+            map.restore(key(now, writer.addLong(0).buffer(), 0, writer.length(), id), NO_VALUE);
+            return true;
+        };
+        ScanRequest all = ScanRequest.of(table.id(), table.schema().columns().stream().map(Column::id).toList(), Filter.TRUE);
+        // Undoing this leaves the table to be read again.
+        return new RowScan(environment, mirror, List.of(new RowScan.Part(all, add)), () -> map.change(completeKey(table.source().oid()), null, NO_VALUE));
     }
 
     void add(MirroredTable table, byte[] row, int offset, int length, long id) {

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.rows;
 
+import io.tidewater.base.Environment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.UserError;
@@ -29,7 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A table's rows as they were before the transaction in hand. The stream waits while they are read. */
+/** A table's rows as they were before the transaction in hand. See {@link StreamWaits} for what happens while they are read. */
 public final class StoredRows {
     /** So many rows are passed on before their upload is awaited, which bounds the memory that they take. */
     private static final long ROWS_PER_WAIT = 1 << 20;
@@ -37,23 +38,33 @@ public final class StoredRows {
     /** Past this, a table is better read from the source, while the stream goes on. */
     private static final long MANY_ROWS = 10_000_000;
 
-    private interface RowTest {
-        boolean passes(List<ColumnVector> columns, int row);
-    }
-
-    private final MirrorWriter mirrorWriter;
+    private final Environment environment; private final StreamWaits waits;
+private final MirrorWriter mirrorWriter;
     private final Supplier<Optional<Snapshot>> atLastCommit;
     private final RowWriter writer = new RowWriter();
     private long rowsRead;
 
     /** @param atLastCommit is asked once that commit has had its chance to be published */
-    public StoredRows(MirrorWriter mirrorWriter, Supplier<Optional<Snapshot>> atLastCommit) {
-        this.mirrorWriter = mirrorWriter;
+    public StoredRows(Environment environment, MirrorWriter mirrorWriter, StreamWaits waits, Supplier<Optional<Snapshot>> atLastCommit) {
+        this.environment = environment; this.mirrorWriter = mirrorWriter; this.waits = waits;
         this.atLastCommit = atLastCommit;
     }
 
     /** Like {@link #insert}, it returns false if it could not pass on every row, which leaves the table wrong. */
-    public boolean delete(MirroredTable table, PartitionFilter.Share share) {
+    public boolean delete(MirroredTable table, List<PartitionFilter.Share> shares) {
+        return pass(mirror(), table, deletions(table, shares), "the rows of a partition that has gone are being deleted");
+    }
+
+    /** For a held table, whose rows may yet change. */
+    public void deleteLater(MirroredTable table, List<PartitionFilter.Share> shares) {
+        waits.holder().scanLater(table, (mirror, now) -> new RowScan(environment, mirror, deletions(now, shares), () -> {}));
+    }
+
+    private List<RowScan.Part> deletions(MirroredTable table, List<PartitionFilter.Share> shares) {
+        return shares.stream().map(share -> deletion(table, share)).toList();
+    }
+
+    private RowScan.Part deletion(MirroredTable table, PartitionFilter.Share share) {
         TableSchema schema = table.schema();
         boolean byRowId = isKnownByRowId(table);
         List<Integer> naming = schema.hasRowId() && !byRowId ? idsOf(schema.sourceColumns()) : schema.keyColumnIds();
@@ -61,14 +72,14 @@ public final class StoredRows {
                         naming.stream(), share.hashes().stream().flatMap(it -> it.columnIds().stream()))
                 .distinct()
                 .toList();
-        RowTest deletion = deleting(table, read);
-        return all(mirror(), table, read, share.filter(), (columns, row) -> {
+        RowScan.Action deletion = deleting(table, read);
+        return part(table, read, share.filter(), (now, columns, row) -> {
             for (HashBound hash : share.hashes()) {
                 if (!hash.holds(id -> columns.get(read.indexOf(id)).value(row))) {
                     return true;
                 }
             }
-            return deletion.passes(columns, row);
+            return deletion.take(now, columns, row);
         });
     }
 
@@ -83,18 +94,14 @@ public final class StoredRows {
                 .map(column -> table.labels().successors(column, table.source()).entrySet().stream()
                         .collect(Collectors.toMap(it -> text(it.getKey()), it -> text(it.getValue()))))
                 .toList();
-        RowTest deletion = deleting(table, read);
-        RowTest renewal = passingOn(
+        RowScan.Action deletion = deleting(table, read);
+        RowScan.Action renewal = passingOn(
                 table,
                 moves ? Operation.INSERT : Operation.UPDATE,
                 read,
                 (index, value) -> successors.get(index).getOrDefault(value, value));
-        return all(
-                mirror().filter(it -> rows(it, table) <= MANY_ROWS),
-                table,
-                read,
-                rows,
-                (columns, row) -> (!moves || deletion.passes(columns, row)) && renewal.passes(columns, row));
+        return pass(mirror().filter(it -> rows(it, table) <= MANY_ROWS), table, List.of(part(table, read, rows,
+                (now, columns, row) -> (!moves || deletion.take(now, columns, row)) && renewal.take(now, columns, row))), "its rows are getting a renamed label");
     }
 
     private static Value text(String text) {
@@ -105,7 +112,7 @@ public final class StoredRows {
         return table.schema().hasRowId() && !mirrorWriter.indexesRows(table);
     }
 
-    private RowTest deleting(MirroredTable table, List<Integer> given) {
+    private RowScan.Action deleting(MirroredTable table, List<Integer> given) {
         TableSchema schema = table.schema();
         if (!isKnownByRowId(table)) {
             List<Integer> naming = schema.hasRowId()
@@ -116,8 +123,8 @@ public final class StoredRows {
             return passingOn(table, Operation.DELETE, naming, (_, value) -> value);
         }
         int place = given.indexOf(TableSchema.ROW_ID.id());
-        return (columns, row) -> {
-            mirrorWriter.delete(schema, ((LongVector) columns.get(place)).get(row));
+        return (now, columns, row) -> {
+            mirrorWriter.delete(now.schema(), ((LongVector) columns.get(place)).get(row));
             return true;
         };
     }
@@ -156,34 +163,33 @@ public final class StoredRows {
         if (read.size() < wanted.size()) {
             return false;
         }
-        return all(
-                mirror(),
-                from,
-                idsOf(read),
-                Filter.TRUE,
-                passingOn(into, Operation.INSERT, idsOf(wanted), (_, value) -> value));
+        RowScan.Action insertion = passingOn(into, Operation.INSERT, idsOf(wanted), (_, value) -> value);
+        return pass(mirror(), into, List.of(part(from, idsOf(read), Filter.TRUE, insertion)), "it is being given the rows of " + from.source());
     }
 
-    /** @param limits by the id of a column of text, its new length in characters, each of which may be one byte */
+    /**
+     * False too if finding out takes longer than the stream waits.
+     *
+     * @param limits by the id of a column of text, its new length in characters, each of which may be one byte
+     */
     public boolean fitWithin(MirroredTable table, Map<Integer, Integer> limits) {
-        return limits.entrySet().stream()
-                .allMatch(limit -> all(
-                        mirror(),
-                        table,
-                        List.of(limit.getKey()),
-                        Filter.TRUE,
-                        (columns, row) -> !(columns.getFirst().value(row) instanceof Value.OfBytes(byte[] text)
-                                && text.length > limit.getValue())));
+        List<RowScan.Part> parts = limits.entrySet().stream()
+                .map(limit -> part(table, List.of(limit.getKey()), Filter.TRUE,
+                        (_, columns, row) -> !(columns.getFirst().value(row) instanceof Value.OfBytes(byte[] text) && text.length > limit.getValue())))
+                .toList();
+        try (RowScan scan = scan(mirror(), parts).orElse(null)) {
+            return scan != null && waits.attempt(table, scan) == RowScan.Outcome.DONE;
+        }
     }
 
     /** @param given the table's columns that the values are for; the others are null */
-    private RowTest passingOn(
+    private RowScan.Action passingOn(
             MirroredTable table, Operation operation, List<Integer> given, BiFunction<Integer, Value, Value> byIndex) {
         TableSchema schema = table.schema();
         int[] places = schema.sourceColumns().stream()
                 .mapToInt(column -> given.indexOf(column.id()))
                 .toArray();
-        return (columns, row) -> {
+        return (now, columns, row) -> {
             writer.begin(schema.columns().size());
             for (int i = 0; i < places.length; i++) {
                 Value value = places[i] < 0 ? null : columns.get(places[i]).value(row);
@@ -197,7 +203,7 @@ public final class StoredRows {
             if (schema.hasRowId()) {
                 writer.addLong(0);
             }
-            return mirrorWriter.row(table, operation, writer.buffer(), 0, writer.length());
+            return mirrorWriter.row(now, operation, writer.buffer(), 0, writer.length());
         };
     }
 
@@ -206,47 +212,36 @@ public final class StoredRows {
         return atLastCommit.get();
     }
 
-    private boolean all(
-            Optional<Snapshot> mirror, MirroredTable table, List<Integer> columns, Filter rows, RowTest test) {
-        if (mirror.flatMap(it -> schemaIn(it, table))
-                .filter(it -> idsOf(it.columns()).containsAll(columns))
-                .isEmpty()) {
-            return false;
-        }
-        try {
-            Scan.Cursor cursor = mirror.orElseThrow()
-                    .scan(List.of(ScanRequest.of(table.id(), columns, rows)), Cancellation.NONE)
-                    .getFirst()
-                    .open()
-                    .cursor();
-            for (Batch batch = cursor.next(); batch != null; batch = cursor.next()) {
-                for (int row = 0; row < batch.size(); row++) {
-                    if (!test.passes(batch.columns(), row)) {
-                        return false;
-                    }
-                    if (++rowsRead % ROWS_PER_WAIT == 0) {
-                        mirrorWriter.drain();
-                    }
-                }
+    private RowScan.Part part(MirroredTable from, List<Integer> columns, Filter rows, RowScan.Action action) {
+        return new RowScan.Part(ScanRequest.of(from.id(), columns, rows), (now, values, row) -> {
+            if (++rowsRead % ROWS_PER_WAIT == 0) {
+                mirrorWriter.drain();
             }
-            return true;
-        } catch (ReadException e) {
-            if (e.reason() == ReadException.Reason.UNAVAILABLE) {
-                throw new UserError("Cannot read %s from the mirror: %s".formatted(table.source(), e.getMessage()), e);
-            }
-            return false; // Its copy ended after that commit, or its files have been replaced meanwhile.
-        }
+            return action.take(now, values, row);
+        });
+    }
+
+    private boolean pass(Optional<Snapshot> mirror, MirroredTable into, List<RowScan.Part> parts, String cause) {
+        return scan(mirror, parts).filter(scan -> waits.finishOrHold(into, scan, cause)).isPresent();
+    }
+
+    /** Empty if the mirror lacks a table or a column that it would read. */
+    private Optional<RowScan> scan(Optional<Snapshot> mirror, List<RowScan.Part> parts) {
+        return mirror.filter(it -> parts.stream().map(RowScan.Part::request).allMatch(request -> schemaIn(it, request.tableId())
+                        .filter(schema -> idsOf(schema.columns()).containsAll(request.columnIds()))
+                        .isPresent()))
+                .map(it -> new RowScan(environment, it, parts, () -> {}));
     }
 
     private static long rows(Snapshot mirror, MirroredTable table) {
-        return schemaIn(mirror, table)
+        return schemaIn(mirror, table.id())
                 .map(_ -> mirror.summary(table.id()))
                 .map(summary -> summary.targetRows() + summary.pendingRows())
                 .orElse(0L);
     }
 
-    private static Optional<TableSchema> schemaIn(Snapshot mirror, MirroredTable table) {
-        return mirror.tables().stream().filter(it -> it.id() == table.id()).findFirst();
+    private static Optional<TableSchema> schemaIn(Snapshot mirror, int id) {
+        return mirror.tables().stream().filter(it -> it.id() == id).findFirst();
     }
 
     private static List<Integer> idsOf(List<Column> columns) {

@@ -203,7 +203,7 @@ public final class InPlaceDdl {
         catalog.noteFiles(notice.files());
         for (MirroredTable from : attached) {
             known(notice)
-                    .filter(table -> !catalog.isCopying(table) && !stored.insert(from, table))
+                    .filter(table -> !catalog.isCopying(table) && (catalog.isHeld(table) || !stored.insert(from, table)))
                     .ifPresent(table -> catalog.copyAgain(table, "a partition with rows was attached"));
         }
         known(notice)
@@ -359,8 +359,13 @@ public final class InPlaceDdl {
         if (leaves.isEmpty()) {
             return true;
         }
-        if (catalog.isClosed(table)
-                || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || table.lacks(leaf))) {
+        if (catalog.isHeld(table)) {
+            Optional<List<PartitionFilter.Share>> shares = PartitionFilter.of(table, leaves);
+            shares.ifPresent(it -> stored.deleteLater(table, it));
+            emptied(leaves);
+            return shares.isPresent();
+        }
+        if (catalog.isCopying(table) || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || table.lacks(leaf))) {
             return false;
         }
         // A partition that came since was empty, or the table would be pending.
@@ -372,7 +377,7 @@ public final class InPlaceDdl {
             return true;
         }
         return PartitionFilter.of(found, filled)
-                .filter(shares -> shares.stream().allMatch(share -> stored.delete(table, share)))
+                .filter(shares -> stored.delete(table, shares))
                 .isPresent();
     }
 }

@@ -328,6 +328,20 @@ public final class MirrorCatalog {
         open(table, table.unverified());
     }
 
+    public boolean isHeld(MirroredTable table) { return states.is(table.id(), Phase.HELD); }
+
+    /** Closes a table until it is {@linkplain #markCopied marked}. Returns false unless it was live. */
+    public boolean hold(MirroredTable table, String cause) {
+        if (!states.is(table.id(), Phase.LIVE)) {
+            return false;
+        }
+        states.move(table.id(), Phase.HELD);
+        states.explain(table.id(), cause);
+        revision++;
+        mirrorWriter.setCopying(table, true);
+        return true;
+    }
+
     public void markCopied(MirroredTable table) {
         if (isClosed(table)) {
             states.move(table.id(), Phase.LIVE);

@@ -1,0 +1,166 @@
+package io.tidewater.postgres.copy;
+
+import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.row.Operation;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.PartialUpdate;
+import io.tidewater.postgres.rows.RowScan;
+import io.tidewater.postgres.rows.StreamWaits.LaterScan;
+import io.tidewater.postgres.schema.MirroredTable;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works through the changes of a {@linkplain io.tidewater.capture.table.Phase#HELD held} table, in their order. Where one
+ * needs rows of the mirror, it waits until those before it are published, and then scans. The table is still meanwhile,
+ * so that scan sees exactly the rows that the change met at the source. A resume loses all this, and copies the table.
+ */
+final class HeldTable extends TableCopy {
+    private static final Duration TIME_PER_STEP = Duration.ofMillis(20);
+    private static final Duration SILENCE = Duration.ofMillis(1);
+
+    /** @param after how many changes come before it */
+    private record Queued(long after, LaterScan scan) {}
+
+    /** @param after the end of the last commit that lacks some of the changes before it */
+    private record Due(long after, LaterScan scan) {}
+
+    private final Supplier<Snapshot> atLastCommit;
+    private final HeldChanges held;
+    private final Deque<Queued> queued = new ArrayDeque<>();
+    private long passed;
+    private @Nullable Due due;
+    private @Nullable RowScan scan;
+
+    /** Whether the oldest change has had the scan that it needs. */
+    private boolean isPrepared;
+
+    private boolean hasLookedUp;
+
+    HeldTable(CopyResources workshop, MirroredTable table, Supplier<Snapshot> atLastCommit) {
+        super(workshop, table.id());
+        this.atLastCommit = atLastCommit;
+        this.held = new HeldChanges(workshop::newFile);
+        this.started = true;
+    }
+
+    void goOn(RowScan begun) {
+        scan = begun;
+    }
+
+    void scanLater(LaterScan later) {
+        queued.add(new Queued(passed + held.size(), later));
+    }
+
+    @Override
+    void change(MirroredTable table, long commit, int transaction, Operation operation, RowWriter row) {
+        held.add(new HeldChanges.Change(commit, transaction, operation, row));
+    }
+
+    @Override
+    boolean change(MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
+        held.add(new HeldChanges.Change(commit, transaction, Operation.UPDATE, true, update.toBytes()));
+        return true;
+    }
+
+    @Override
+    Outcome step(MirroredTable table, long streamedThrough, int piecesAhead) {
+        if (due != null) {
+            if (streamedThrough <= due.after()) {
+                return Outcome.IDLE;
+            }
+            scan = due.scan().apply(atLastCommit.get(), table);
+            due = null;
+        }
+        if (scan != null) {
+            long before = scan.rows();
+            RowScan.Outcome outcome = scan.advance(table, TIME_PER_STEP, SILENCE);
+            if (outcome == RowScan.Outcome.UNFINISHED) {
+                return scan.rows() > before ? Outcome.WORKED : Outcome.IDLE;
+            } else if (outcome == RowScan.Outcome.FAILED) {
+                throw new StartOver("the rows that a change needed could not be read from the mirror");
+            }
+            scan = null;
+        }
+        return passChanges(table, streamedThrough);
+    }
+
+    private Outcome passChanges(MirroredTable table, long streamedThrough) {
+        for (long bytes = 0; bytes < BYTES_PER_STEP; passed++) {
+            boolean scanIsNext = !queued.isEmpty() && queued.element().after() == passed;
+            if (!scanIsNext && held.size() == 0) {
+                return Outcome.DONE;
+            }
+            Optional<LaterScan> first = scanIsNext ? Optional.of(queued.remove().scan()) : preparationFor(table, held.peek());
+            if (first.isPresent()) {
+                due = new Due(streamedThrough, first.get());
+                isPrepared = !scanIsNext;
+                workshop.requests.tick();
+                break;
+            }
+            bytes += pass(table, held.remove());
+            isPrepared = false;
+        }
+        return Outcome.WORKED;
+    }
+
+    private Optional<LaterScan> preparationFor(MirroredTable table, HeldChanges.Change change) {
+        MirrorWriter writer = workshop.mirrorWriter;
+        if (isPrepared) {
+            return Optional.empty();
+        } else if (change.operation() == Operation.DELETE && table.schema().hasRowId() && !writer.indexesRows(table)) {
+            return Optional.of(writer::loadIndex);
+        } else if (!change.isPartial() || writer.omittedValues().knows(table, change.update())) {
+            return Optional.empty();
+        }
+        boolean isFirst = !hasLookedUp;
+        hasLookedUp = true;
+        return Optional.of((mirror, now) -> writer.omittedValues().lookUpHeld(mirror, now, change.update(), held.formerKeys(), isFirst));
+    }
+
+    /** Returns its size. */
+    private int pass(MirroredTable table, HeldChanges.Change change) {
+        boolean fits = change.isPartial()
+                ? workshop.mirrorWriter.update(table, change.update(), held::formerKeys, workshop.rowLimit)
+                : workshop.mirrorWriter.row(table, change.operation(), change.row(), 0, change.row().length);
+        if (!fits) {
+            throw new StartOver("a change is too large, or does not fit the rows that the mirror has");
+        }
+        return change.row().length + 1;
+    }
+
+    /** Nothing of it is read from the source, so nothing there needs a check. */
+    @Override
+    boolean isLoading() {
+        return true;
+    }
+
+    @Override
+    boolean hasProvenDescription() {
+        return true;
+    }
+
+    @Override
+    CopyProgress progress() {
+        return progress(false, 0, OptionalLong.empty(), false);
+    }
+
+    @Override
+    String describe(MirroredTable table) {
+        return "Holding %s, which cannot be read meanwhile: %,d rows read from the mirror, %,d changes wait.".formatted(table.source(), scan == null ? 0 : scan.rows(), held.size());
+    }
+
+    @Override
+    public void close() {
+        try (var _ = scan) {
+            held.close();
+        }
+    }
+}

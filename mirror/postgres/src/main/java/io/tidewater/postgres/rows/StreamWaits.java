@@ -1,0 +1,94 @@
+package io.tidewater.postgres.rows;
+
+import io.tidewater.postgres.schema.SourceTable;
+import java.util.function.BooleanSupplier;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.base.Environment;
+import io.tidewater.postgres.schema.MirroredTable;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Bounds how long the stream waits for rows of the mirror. A scan that ends in time is part of the commit that needed it.
+ * Otherwise its table is {@linkplain io.tidewater.capture.table.Phase#HELD held}, and the others go on.
+ */
+public final class StreamWaits {
+    private static final Duration NOTABLE_WAIT = Duration.ofSeconds(5);
+    
+
+    /** Makes a scan of a held table, from a snapshot that has all its changes so far. */
+    public interface LaterScan extends BiFunction<Snapshot, MirroredTable, RowScan> {}
+
+    /** Keeps the changes of held tables. */
+    public interface Holder {
+        /** Holds a live table. Returns false for one that is in another phase, or if nothing is being published. */
+        boolean hold(MirroredTable table, String cause);
+
+        /** Gives a table that has just been held the scan that comes before all its changes. */
+        void goOn(MirroredTable table, RowScan scan);
+
+        /** Has a scan follow the changes of a held table so far. */
+        void scanLater(MirroredTable table, LaterScan scan);
+    }
+
+    private record Wait(SourceTable table, long sinceNanos) {}
+
+    private final Environment environment;
+    private final Duration patience;
+    private final Holder holder;
+    private long waitedNanos;
+    private volatile Optional<Wait> waiting = Optional.empty();
+
+    /** @param patience for each commit */
+    public StreamWaits(Environment environment, Duration patience, Holder holder) {
+        this.environment = environment;
+        this.patience = patience;
+        this.holder = holder;
+    }
+
+    Holder holder() {
+        return holder;
+    }
+
+    public void committed() {
+        waitedNanos = 0;
+    }
+
+    /** Takes the scan as far as this commit's patience goes. */
+    public RowScan.Outcome attempt(MirroredTable table, RowScan scan) {
+        long start = environment.nanoTime();
+        Duration left = patience.minusNanos(waitedNanos);
+        RowScan.Outcome outcome = scan.advance(table, left, left);
+        waitedNanos += environment.nanoTime() - start;
+        return outcome;
+    }
+
+    /** Returns false if the scan has failed, which leaves the table wrong. Else it is done, or goes on while the table is held. */
+    public boolean finishOrHold(MirroredTable table, RowScan scan, String cause) {
+        RowScan.Outcome outcome = attempt(table, scan);
+        if (outcome == RowScan.Outcome.UNFINISHED && holder.hold(table, cause)) {
+            holder.goOn(table, scan);
+            return true;
+        }
+        try (scan) {
+            return outcome == RowScan.Outcome.UNFINISHED ? outlast(table, () -> scan.finish(table) == RowScan.Outcome.DONE) : outcome == RowScan.Outcome.DONE;
+        }
+    }
+
+    /** Does work that may wait for rows without a bound, as for a table that is not live and so cannot be held. */
+ public boolean outlast(MirroredTable table, BooleanSupplier work) {
+        waiting = Optional.of(new Wait(table.source(), environment.nanoTime() - waitedNanos));
+        try {
+            return work.getAsBoolean();} finally {
+            waiting = Optional.empty();
+        }
+    }
+
+    /** A sentence on a long wait. Any thread may ask. */
+    public Optional<String> problem() {
+        return waiting.filter(it -> environment.nanoTime() - it.sinceNanos() > NOTABLE_WAIT.toNanos())
+                .map(it -> "All tables have waited %d s while capture reads rows of %s from the mirror."
+                        .formatted(Duration.ofNanos(environment.nanoTime() - it.sinceNanos()).toSeconds(), it.table()));
+    }
+}

@@ -1,0 +1,188 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Settings;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tidewater.scan.snapshot.Snapshot;
+
+/** The mirror's rows cannot be read for a while, which stands for a table that takes longer than any promise allows. */
+@Timeout(180)
+class HeldTableTest {
+    private static TestPostgres postgres;
+    private MirrorRig rig;
+    private CompletableFuture<Void> reads;
+
+    @BeforeAll
+    static void startPostgres() {
+        postgres = TestPostgres.start(18, "logical_decoding_work_mem = 64kB");
+    }
+
+    @AfterAll
+    static void stopPostgres() throws IOException {
+        postgres.close();
+    }
+
+    @BeforeEach
+    void createTables(@TempDir Path folder) throws SQLException {
+        rig = new MirrorRig(postgres, folder);
+        rig.set("source.max_table_wait", "50ms");
+        rig.sql("""
+                CREATE TABLE other (id int PRIMARY KEY);
+                CREATE TABLE hits AS SELECT g % 3 AS n FROM generate_series(1, 9) g;
+                CREATE TYPE mood AS ENUM ('sad', 'glad');
+                CREATE TABLE moods (id int PRIMARY KEY, m mood); INSERT INTO moods VALUES (1, 'sad'), (2, 'glad'), (3, 'sad');
+                CREATE TABLE docs (id int PRIMARY KEY, n int, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL;
+                INSERT INTO docs SELECT g, 0, repeat(md5(g::text), 80) FROM generate_series(1, 9) g;
+                CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+                CREATE TABLE t0 PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (10) TO (20);
+                CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (20) TO (30); INSERT INTO t SELECT g, 0 FROM generate_series(0, 29) g;
+                CREATE TABLE t3 (LIKE t INCLUDING ALL); INSERT INTO t3 VALUES (30, 0), (31, 0);
+                CREATE TABLE log (n int) PARTITION BY RANGE (n);
+                CREATE TABLE log0 PARTITION OF log FOR VALUES FROM (0) TO (10); CREATE TABLE rest PARTITION OF log DEFAULT;
+                INSERT INTO log SELECT g % 20 FROM generate_series(1, 40) g""");
+    }
+
+    @AfterEach
+    void uninstall() throws Exception {
+        reads.complete(null);
+        rig.close();
+    }
+
+    @ParameterizedTest(name = "{1}, then {2}")
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            hits  | DELETE FROM hits WHERE n = 1 | INSERT INTO hits VALUES (1), (7); UPDATE hits SET n = n + 1
+            hits  | DELETE FROM hits WHERE n = 1 | TRUNCATE hits; INSERT INTO hits VALUES (0), (2); DELETE FROM hits WHERE n = 0
+            t     | DROP TABLE t0 | CREATE TABLE t0 PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 1); UPDATE t SET n = 2 WHERE id > 15
+            t     | TRUNCATE t0 | INSERT INTO t VALUES (1, 1), (2, 1); TRUNCATE t0; INSERT INTO t VALUES (2, 2); DROP TABLE t1
+            t     | ALTER TABLE t ATTACH PARTITION t3 DEFAULT | DELETE FROM t WHERE id = 30; UPDATE t SET n = 1; DROP TABLE t2
+            log   | DROP TABLE log0 | INSERT INTO log VALUES (1), (1); DELETE FROM log WHERE n = 11; UPDATE log SET n = 2 WHERE n = 1
+            moods | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue' | UPDATE moods SET m = 'glad' WHERE id = 1; DELETE FROM moods WHERE id = 3
+            docs  | UPDATE docs SET n = 1 WHERE id = 1 | UPDATE docs SET body = body || 'x' WHERE id = 2; UPDATE docs SET id = -id
+            """)
+    void otherTablesGoOnAndTheHeldOneFollowsWithoutACopy(String table, String slow, String meanwhile) {
+        int id = hold(table, slow);
+        rig.sql(meanwhile.startsWith("TRUNCATE") ? "SELECT" : meanwhile, "INSERT INTO other VALUES (1)");
+        long end = awaitPosition();
+        if (meanwhile.startsWith("TRUNCATE")) {
+            rig.sql(meanwhile);
+        }
+
+        reads.complete(null);
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(MirrorRig.table(mirror, table).id()).isEqualTo(id);
+        Snapshot during = rig.at(end);
+        assertThat(MirrorRig.rows(during, MirrorRig.table(during, "other"))).containsExactly("1");
+        assertThat(MirrorRig.isReadable(during, MirrorRig.table(during, table))).isFalse();
+        Eventually.until("status is clear", () -> rig.problems().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE t ADD m int DEFAULT 1", "ALTER TABLE t ALTER n TYPE int USING n + 1", "ALTER TABLE t ATTACH PARTITION t3 DEFAULT"})
+    void ddlThatTheHeldChangesCannotFollowCopiesTheTable(String ddl) {
+        int id = hold("t", "DROP TABLE t0");
+        rig.sql("UPDATE t SET n = 5", ddl);
+        awaitPosition();
+
+        reads.complete(null);
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isNotEqualTo(id);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t, DROP TABLE t0, UPDATE t SET n = 5", "hits, DELETE FROM hits WHERE n = 1, UPDATE hits SET n = n + 1"})
+    void aRestartLosesNoHeldChange(String table, String slow, String later) {
+        hold(table, slow);
+        rig.sql(later);
+        awaitPosition();
+        rig.stopCaptureButKeepItsDisk();
+
+        reads.complete(null);
+        rig.startCapture();
+
+        rig.assertMirrored();
+        rig.sql(later);
+        rig.assertMirrored();
+    }
+
+    /** Its rows have gone to the store ahead of its commit, and so would pass those that are held. */
+    @Test
+    void aLargeTransactionThatWasOpenDoesNotOvertakeHeldChanges() throws SQLException {
+        start();
+        try (Connection open = rig.connect()) {
+            open.createStatement().execute("BEGIN; INSERT INTO hits SELECT 5 FROM generate_series(1, 5000)");
+            rig.sql("DROP TABLE t0");
+            rig.awaitProblem("Holding public.t");
+            rig.sql("DELETE FROM hits WHERE n = 1");
+            rig.awaitProblem("Holding public.hits");
+            reads.complete(null);
+            rig.assertMirrored();
+            open.createStatement().execute("COMMIT");
+        }
+        int id = MirrorRig.table(rig.assertMirrored(), "hits").id();
+
+        rig.sql("DELETE FROM hits WHERE n = 5");
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "hits").id()).isEqualTo(id);
+    }
+
+    @Test
+    void statusNamesATableThatCannotBeHeldAndSoKeepsTheOthersWaiting() {
+        start();
+        CopyGate gate = rig.holdCopy("t1", 0);
+        rig.sql("ALTER TABLE t ALTER n TYPE int USING n + 1");
+        rig.awaitProblem("Copying public.t");
+
+        rig.sql("DROP TABLE t2");
+
+        rig.awaitProblem("while capture reads rows of public.t from the mirror");
+        reads.complete(null);
+        gate.open();
+        rig.assertMirrored();
+    }
+
+    /** Returns the table's id. */
+    private int hold(String table, String slow) {
+        int id = MirrorRig.table(start(), table).id();
+        rig.sql(slow);
+        rig.awaitProblem("Holding public.%s, which cannot be read".formatted(table));
+        return id;
+    }
+
+    
+    private Snapshot start() {
+        rig.start();
+        Snapshot mirror = rig.settled();
+        reads = rig.holdReadsOfRows();
+        return mirror;
+    }
+
+    /** Waits until the present end of the log is published, and returns that place. It reads no rows. */
+    private long awaitPosition() {
+        long end = rig.endOfLog();
+        Eventually.until("the later commit is published", () -> {
+            rig.tick();
+            return Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow()).commit() > end;
+        });
+        return end;
+    }
+}
