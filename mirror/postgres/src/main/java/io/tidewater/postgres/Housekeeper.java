@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import java.util.stream.Stream;
+import io.tidewater.postgres.install.Refusals;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
@@ -60,7 +62,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     record Health(
             long endOfLog,
             SlotState slot,
-            Collection<String> tablesOutOfReach,
+            Collection<String> tablesLeftOut,
             List<OtherMirror> others,
             long nanoTime) {}
 
@@ -185,7 +187,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                         Installation.unpublished(link).forEach(this::announce);
                     }
                 }
-                Collection<String> missing = outOfReach.values();
+                List<String> missing = Stream.concat(Refusals.sentences(link).stream(), outOfReach.values().stream()).toList();
                 // A concurrent detach announces itself, but its weak lock lets an older description commit after that.
                 link.query(
                                 "SELECT pg_partition_root(inhparent)::bigint FROM pg_inherits WHERE inhdetachpending",
@@ -232,7 +234,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     if (!isChoiceInForce(published)) {
                         outlastOpenDdl(link);
                     }
-                    unannounced.addAll(Installation.tables(link));
+                    Refusals.forget(link); unannounced.addAll(Installation.tables(link));
                 }
                 var announcer = new Announcer(link, table -> lockWait = Optional.of(table));
                 announceRequested(announcer);

@@ -342,8 +342,7 @@ last.copies().forEach(copy -> copier.resume(copy, mirror));
         }
         var bookmark = new Bookmark(
                 start.history(),
-                start.run(),
-                lineage,
+                start.run(), lineage, start.server().run().started(),
                 start.positionShift(),
                 previous,
                 end,

@@ -207,7 +207,7 @@ public final class PostgresCaptureNode implements Node {
                 .filter(OtherMirror::isNearItsBound)
                 .map(OtherMirror::describe)
                 .forEach(warnings::add);
-        health.tablesOutOfReach().stream().limit(MAX_TABLES_NAMED).forEach(warnings::add);
+        health.tablesLeftOut().stream().limit(MAX_TABLES_NAMED).forEach(warnings::add);
         return warnings;
     }
 

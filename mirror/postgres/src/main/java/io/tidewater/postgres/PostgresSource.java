@@ -225,7 +225,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 context.config(),
                 catalog,
                 cursor.stream().allMatch(it -> it.identity().equals(identity)));
-        boolean sameHistory = cursor.filter(it -> it.identity().equals(identity) && hasRunSince(link, Bookmark.of(it)))
+        boolean sameHistory = cursor.filter(it -> it.identity().equals(identity) && Bookmark.of(it).isFrom(server))
                 .isPresent();
         boolean mayBeRestored = !sameHistory && !hasPublished;
         if (mayBeRestored) {
@@ -280,13 +280,6 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         Attributes earlier = recorded.settings().orElse(Attributes.NONE);
         IncludedTables.requireMatches(link, context.config(), earlier);
         Installation.update(link, context.config(), earlier, () -> staleSettings.refuseInstalled(link));
-    }
-
-    /** A server that began as a primary before a commit cannot have been restored or promoted since. */
-    private static boolean hasRunSince(SourceConnection link, Bookmark last) {
-        return link.test(
-                "SELECT pg_last_wal_replay_lsn() IS NULL AND extract(epoch FROM pg_postmaster_start_time()) * 1e6 < ?",
-                last.commitTime());
     }
 
     private Optional<MirrorCatalog.Stored> catalogAt(Optional<Bookmark> published) {

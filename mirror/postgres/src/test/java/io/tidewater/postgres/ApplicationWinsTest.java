@@ -100,7 +100,7 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
-    void aPausedCaptureDoesNotHoldUpThatDrop() throws SQLException {
+    void aPausedCaptureDoesNotKeepTheDropOfAnIdentityWaiting() throws SQLException {
         rig.sql(KEYED.replace("#", "t"));
         rig.start();
         rig.stopCaptureButKeepItsDisk();
@@ -109,18 +109,15 @@ class ApplicationWinsTest extends OnEachVersion {
         try (Connection paused = rig.connect()) {
             paused.createStatement()
                     .execute("SELECT pg_create_physical_replication_slot('%s_1', true, true)".formatted(name));
-            rig.sql("SET statement_timeout = '30s'", "DROP INDEX CONCURRENTLY t_wide");
+            assertThatThrownBy(() -> rig.sql("SET statement_timeout = '30s'", "DROP INDEX CONCURRENTLY t_wide")).hasMessageContaining("Tidewater is not running");
         }
         rig.startCapture();
         rig.sql("UPDATE t SET v = 2");
         rig.assertMirrored();
     }
 
-    /** {@code pg_upgrade} carries the publication over by such a dump. */
+    
     @Test
-    @KnownBug(
-            value = "A publication that comes into PostgreSQL 18 from an earlier version leaves out generated columns",
-            failsWith = "cannot update table")
     void aTableWithoutAKeyTakesUpdatesAfterAMoveToVersion18(@TempDir Path folder) throws IOException, SQLException {
         assumeTrue(version < 18);
         rig.sql("CREATE TABLE t (a int, b int GENERATED ALWAYS AS (a + 1) STORED); INSERT INTO t VALUES (1)");
@@ -137,29 +134,16 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value =
-                    "While capture is down, updates fail during DROP INDEX CONCURRENTLY of the replica identity's index",
-            failsWith = "does not have a replica identity")
-    void soTheyDoWhileCaptureIsDown() throws SQLException {
+    void whileCaptureIsDownTheDropOfAnIdentityIsRefusedWithItsRemedy() {
         rig.sql(KEYED.replace("#", "t"));
         rig.start();
         rig.stopCaptureButKeepItsDisk();
-        try (Connection reader = rig.connect()) {
-            reader.createStatement().execute("BEGIN; TABLE t");
-            var dropping = CompletableFuture.runAsync(
-                    () -> postgres.client("psql", "-X", "-c", "DROP INDEX CONCURRENTLY t_wide", rig.url()));
-            try {
-                Eventually.until(
-                        "the drop has begun",
-                        () -> !rig.query("SELECT 1 FROM pg_index WHERE NOT indisvalid")
-                                .isEmpty());
-                rig.sql("UPDATE t SET v = 2");
-            } finally {
-                reader.createStatement().execute("COMMIT");
-                dropping.join();
-            }
-        }
+
+        assertThatThrownBy(() -> rig.sql("DROP INDEX CONCURRENTLY t_wide")).rootCause().hasMessageContaining("ALTER TABLE public.t REPLICA IDENTITY DEFAULT");
+
+        rig.sql("UPDATE t SET v = 2", "ALTER TABLE t REPLICA IDENTITY DEFAULT", "DROP INDEX CONCURRENTLY t_wide", "UPDATE t SET v = 3");
+        rig.startCapture();
+        rig.assertMirrored();
     }
 
     @Test

@@ -23,6 +23,11 @@ public final class DatabaseException extends UserError {
         this.state = String.valueOf(cause.getSQLState());
     }
 
+    /** Its first line, without the words before it that say only that it is an error. */
+    public String serverMessage() {
+        return String.valueOf(getMessage()).replaceFirst("^PostgreSQL: (ERROR: )?", "");
+    }
+
     /** Whether it says nothing against the request itself, which may succeed once the server or the network is well. */
     public boolean isOfCircumstances() {
         return CIRCUMSTANCES.matcher(state).matches();

@@ -26,7 +26,7 @@ public record Server(String host, Run run, boolean readOnly, long endOfLog, bool
         }
 
         /** Empty on a standby. */
-        static Optional<Run> of(SourceConnection link) {
+        public static Optional<Run> of(SourceConnection link) {
             return link.query("""
                             SELECT system_identifier || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8),
                               extract(epoch FROM pg_postmaster_start_time())::text

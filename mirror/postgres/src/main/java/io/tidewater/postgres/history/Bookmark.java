@@ -1,5 +1,6 @@
 package io.tidewater.postgres.history;
 
+import io.tidewater.postgres.connection.Server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -24,6 +25,7 @@ import java.util.Optional;
  * @param history drawn anew with each replication slot
  * @param run drawn anew at each resume
  * @param lineage absent up to version 0.3.0
+ * @param serverStart see {@link Server.Run#started}; absent up to version 0.4.0
  * @param positionShift a position is the end of its commit in the log plus this, which is zero unless the log has gone back
  * @param previousCommit the end of the commit before, from where reading brings this commit again
  * @param commitTime with {@code commit}, tells this commit from one that another history has in its place
@@ -34,7 +36,7 @@ import java.util.Optional;
 public record Bookmark(
         long history,
         long run,
-        Timelines lineage,
+        Timelines lineage, String serverStart,
         long positionShift,
         long previousCommit,
         long commit,
@@ -50,7 +52,7 @@ public record Bookmark(
     record OldCopy(int tableId) {}
 
     public Bookmark {
-        lineage = Objects.requireNonNullElse(lineage, Timelines.UNKNOWN);
+        lineage = Objects.requireNonNullElse(lineage, Timelines.UNKNOWN); serverStart = Objects.requireNonNullElse(serverStart, "");
         copies = Objects.requireNonNullElse(
                 copies,
                 copy.map(old -> List.of(CopyProgress.lost(old.tableId()))).orElse(List.of()));
@@ -72,7 +74,7 @@ public record Bookmark(
         return new Bookmark(
                 last.map(Bookmark::history).orElse(0L),
                 0,
-                Timelines.of(last),
+                Timelines.of(last), last.map(Bookmark::serverStart).orElse(""),
                 last.map(Bookmark::positionShift).orElse(0L),
                 0,
                 last.map(Bookmark::commit).orElse(0L),
@@ -83,6 +85,11 @@ public record Bookmark(
                 false,
                 0,
                 Optional.empty());
+    }
+
+    /** Whether this very server made the commit and has run ever since, so that it cannot have been restored or promoted. */
+    public boolean isFrom(Server server) {
+        return server.run().equals(new Server.Run(lineage.timeline(), serverStart));
     }
 
     public boolean marksFoundation() {

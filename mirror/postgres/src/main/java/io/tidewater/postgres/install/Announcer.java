@@ -1,5 +1,10 @@
 package io.tidewater.postgres.install;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.Optional;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tidewater.postgres.connection.DatabaseException;
@@ -13,12 +18,18 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Prepares tables and writes their descriptions to the log. One that is locked is set aside, so that the others go on. */
+/** Prepares tables and writes their descriptions to the log. One that is locked is set aside, and one that keeps
+ * failing is {@linkplain Refusals refused}, so that the others go on. */
 public final class Announcer {
     /** Each description holds a lock until its commit, and PostgreSQL has room for a few thousand. */
     private static final int TABLES_PER_COMMIT = 100;
 
-    private enum Step {
+    /** Others' DDL can make an attempt fail in many ways, but hardly so many in a row. */
+ private static final int FAILURES_BEFORE_REFUSAL = 3;
+
+ private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
+
+ private enum Step {
         PREPARE,
         DESCRIBE
     }
@@ -29,7 +40,10 @@ public final class Announcer {
     /** With the step that failed, in the order of their next tries. */
     private final SequencedMap<Long, Step> locked = new LinkedHashMap<>();
 
-    /** @param onWait gets the name of each table that is set aside */
+    /** By oid, how often it has failed since it was last announced. */
+ private final Multiset<Long> failures = HashMultiset.create();
+
+ /** @param onWait gets the name of each table that is set aside */
     public Announcer(SourceConnection link, Consumer<String> onWait) {
         this.link = link;
         this.onWait = onWait;
@@ -44,13 +58,8 @@ public final class Announcer {
     public void announce(Collection<Long> tables) {
         List<Long> prepared = new ArrayList<>();
         for (long table : tables) {
-            if (gotLocks(() -> prepare(link, table, false))) {
-                prepared.add(table);
-            } else {
-                setAside(table, Step.PREPARE);
-            }
-        }
-        for (List<Long> some : Lists.partition(prepared, TABLES_PER_COMMIT)) {
+            if (succeeds(table, Step.PREPARE, () -> prepare(link, table, false))) { prepared.add(table); } }
+for (List<Long> some : Lists.partition(prepared, TABLES_PER_COMMIT)) {
             describe(some, false);
         }
     }
@@ -62,10 +71,8 @@ public final class Announcer {
             return;
         }
         long table = next.getKey();
-        if (next.getValue() == Step.DESCRIBE || gotLocks(() -> prepare(link, table, true))) {
+        if (next.getValue() == Step.DESCRIBE || succeeds(table, Step.PREPARE, () -> prepare(link, table, true))) {
             describe(List.of(table), true);
-        } else {
-            setAside(table, Step.PREPARE);
         }
     }
 
@@ -83,18 +90,49 @@ public final class Announcer {
     /** @param again only for a single table, so that no lock is held during the long wait */
     private void describe(List<Long> tables, boolean again) {
         List<Long> leftOut = among(tables, false);
-        if (gotLocks(() -> link.update(
+        Runnable attempt = () -> link.update(
                 "SELECT CASE WHEN ? THEN @mirror@.queue_for(id::oid) END, @mirror@.announce(id::oid) FROM unnest(?::bigint[]) id",
                 again,
-                Longs.toArray(tables)))) {
+                Longs.toArray(tables));
+        if (tables.size() == 1 ? succeeds(tables.getFirst(), Step.DESCRIBE, attempt) : failureOf(attempt).isEmpty()) {
+            failures.removeAll(tables);
             // No lock orders the word that a table is left out with the DDL that brings it back.
             announce(among(leftOut, true));
-        } else if (tables.size() == 1) {
-            setAside(tables.getFirst(), Step.DESCRIBE);
-        } else {
-            for (long table : tables) {
-                describe(List.of(table), false);
+        } else if (tables.size() > 1) {
+            tables.forEach(table -> describe(List.of(table), false));
+        }
+    }
+
+    /** If not, the table has been set aside or refused. */
+    private boolean succeeds(long table, Step step, Runnable attempt) {
+        DatabaseException failure = failureOf(attempt).orElse(null);
+        if (failure == null) {
+            return true;
+        }
+        if (failure.isLockFailure()) {
+            onWait.accept(name(link, table));
+        } else if (failures.add(table, 1) + 1 >= FAILURES_BEFORE_REFUSAL
+                && gotLocks(() -> Refusals.add(link, table, failure.serverMessage()))) {
+            LOG.warn("Leaving out {}, since preparing it fails. {}", name(link, table), failure.getMessage());
+            failures.setCount(table, 0);
+            return false;
+        }
+        // It rests before any other table is tried, since the same transactions may be held up by the wait for that.
+        locked.put(table, step);
+        link.environment().sleep(Installation.REST_AFTER_LOCK_WAIT);
+        return false;
+    }
+
+    /** Throws a failure that is not the tables' own, but the server's or the connection's. */
+    private static Optional<DatabaseException> failureOf(Runnable attempt) {
+        try {
+            attempt.run();
+            return Optional.empty();
+        } catch (DatabaseException e) {
+            if (e.isOfCircumstances() && !e.isLockFailure()) {
+                throw e;
             }
+            return Optional.of(e);
         }
     }
 
@@ -104,13 +142,6 @@ public final class Announcer {
                 row -> row.getLong(1),
                 Longs.toArray(tables),
                 mirrored);
-    }
-
-    /** Rests before any other table is tried, since the same transactions may be held up by the wait for that. */
-    private void setAside(long table, Step failed) {
-        locked.put(table, failed);
-        onWait.accept(name(link, table));
-        link.environment().sleep(Installation.REST_AFTER_LOCK_WAIT);
     }
 
     static boolean gotLocks(Runnable attempt) {

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.install;
 
+import io.tidewater.postgres.connection.Server;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
@@ -46,7 +47,8 @@ public final class Readiness {
                 problems.addAll(replicationProblem(database).stream().toList());
             }
             refuse(database, problems);
-            checkExclusions.accept(link);
+ var _ = Server.Run.of(link); // A managed service may lack a function that this needs.
+ checkExclusions.accept(link);
             // The installed functions know best what they would do. Closing the connection takes them away again.
             link.run("BEGIN");
             Ownership.claim(link);

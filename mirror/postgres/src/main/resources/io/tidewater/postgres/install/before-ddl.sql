@@ -108,8 +108,9 @@ BEGIN
   WHILE pg_get_replica_identity_index(leaf) = index LOOP
     seen := greatest(seen, @mirror@.capture_last_seen());
     IF clock_timestamp() > seen + '3 s' THEN
-      RAISE WARNING 'Tidewater is not running, so updates and deletes of % fail until this statement ends', leaf::regclass;
-      RETURN;
+      RAISE object_not_in_prerequisite_state USING
+        MESSAGE = format('Tidewater is not running, and updates and deletes of %s would fail until this statement ends', leaf::regclass),
+        HINT = format('First run ALTER TABLE %s REPLICA IDENTITY DEFAULT, or start Tidewater.', leaf::regclass);
     END IF;
     PERFORM pg_sleep(0.05);
   END LOOP;

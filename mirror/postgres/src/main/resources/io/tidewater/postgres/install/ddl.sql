@@ -195,6 +195,9 @@ BEGIN
     WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p' AND pg_event_trigger_table_rewrite_reason() <> 1
       AND NOT (pg_event_trigger_table_rewrite_reason() = 4 AND tag = 'ALTER TABLE' AND @mirror@.only_casts(statement));
     RETURN;
+  ELSIF tag = 'REFRESH MATERIALIZED VIEW' AND @mirror@.message_prefix() IS NULL AND NOT @mirror@.publishes_all() THEN
+    -- A restore ends so. One from before version 18 has left out generated columns, which makes updates under FULL fail.
+    PERFORM @mirror@.retire_publication();
   ELSIF tag IN ('ALTER PUBLICATION', 'DROP PUBLICATION') AND @mirror@.message_prefix() IS NOT NULL AND NOT @mirror@.publishes_all() THEN
     RAISE dependent_objects_still_exist USING MESSAGE = 'Tidewater needs every change from the publication @mirror@',
       HINT = 'Use source.exclude_tables, source.exclude_columns or `tidewater postgres uninstall`.';

@@ -19,12 +19,14 @@ BEGIN
   PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 
--- A table with deferred checks to come cannot be altered. Capture then sees to it after the commit.
+-- A table with deferred checks to come cannot be altered, nor one that an extension protects. That must not fail the
+-- application's DDL, so capture sees to it after the commit.
 CREATE OR REPLACE FUNCTION @mirror@.try_alter (part regclass, action text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE format('ALTER TABLE ONLY %s %s', part, action);
   RETURN true;
-EXCEPTION WHEN object_in_use THEN
+EXCEPTION WHEN OTHERS THEN
+  IF SQLSTATE <> '55006' AND (SQLSTATE ~ '^(40|5[3578])' OR current_setting('@mirror@.announcing', true) = 'on') THEN RAISE; END IF;
   PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', coalesce(pg_partition_root(part), part)::bigint));
   RETURN false;
 END $$;
@@ -122,6 +124,16 @@ BEGIN
   THEN
     PERFORM @mirror@.announce(root);
   END IF;
+END $$;
+
+-- Leaves out a table that capture cannot prepare or describe, until it next resumes.
+CREATE OR REPLACE FUNCTION @mirror@.refuse_table (root oid, reason text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE mark tid := @mirror@.begin_own_ddl();
+BEGIN
+  PERFORM @mirror@.keep('refusals', @mirror@.refusals() || jsonb_build_object(root::text, reason));
+  PERFORM @mirror@.unpublish(root, true);
+  PERFORM @mirror@.emit(json_build_object('kind', 'described', 'oid', root::bigint, 'defaults', '{}'::json, 'empty_leaves', '[]'::json));
+  PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 
 -- Takes the lock under which preparing a table gives up a spare REPLICA IDENTITY FULL.

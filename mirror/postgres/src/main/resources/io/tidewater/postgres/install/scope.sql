@@ -142,6 +142,7 @@ BEGIN
   ELSIF @mirror@.is_withheld(root, name) THEN
     RETURN 'withheld, since it may hold excluded values. To mirror it, add it to source.allow_tables';
   END IF;
+  IF @mirror@.refusals() -> root::text IS NOT NULL THEN RETURN 'refused, since preparing it failed'; END IF;
   parts := @mirror@.parts(root);
   irregularity := (SELECT max(reason) FROM @mirror@.irregular_tables() WHERE relation = ANY (parts) AND reason <> 'internal');
   IF irregularity IS NOT NULL THEN RETURN irregularity; END IF;

@@ -1,0 +1,80 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.postgres.install.Readiness;
+import io.tidewater.testkit.Eventually;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** An extension protects a table from DDL, or a managed service lacks a function. */
+class OddSourceTest extends OnEachVersion {
+    private static final String PROTECT = """
+            CREATE FUNCTION protect() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+              IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_identity = 'public.odd') THEN
+                RAISE feature_not_supported USING MESSAGE = 'an extension manages this table';
+              END IF;
+            END $$;
+            CREATE EVENT TRIGGER protect ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION public.protect()""";
+    private static final String REFUSAL = "public.odd is left out, since preparing it fails: an extension manages this table.";
+
+    @Test
+    void aTableThatRefusesDdlIsLeftOutAndNamedUntilARestartCanPrepareIt() {
+        rig.sql("CREATE TABLE odd AS SELECT 1 AS n; CREATE TABLE plain AS SELECT 1 AS n", PROTECT);
+
+        rig.start();
+
+        rig.awaitProblem(REFUSAL);
+        rig.sql("UPDATE odd SET n = 2; INSERT INTO plain VALUES (2)");
+        assertThat(rig.contents()).isEqualTo(Map.of("plain", List.of("1", "2")));
+        assertThat(Readiness.checkAgain(rig.config())).anyMatch(line -> line.contains("public.odd (refused"));
+        rig.sql("DROP EVENT TRIGGER protect");
+        rig.stopCaptureButKeepItsDisk();
+        rig.startCapture();
+        Eventually.until("it is mirrored", () -> rig.contents().containsKey("odd"));
+        rig.assertMirrored();
+    }
+
+    @Test
+    void theApplicationCanCreateAndUpdateSuchATable() {
+        rig.sql(PROTECT);
+        rig.start();
+
+        rig.sql("CREATE TABLE odd (n int); INSERT INTO odd VALUES (1); UPDATE odd SET n = 2", "UPDATE odd SET n = 3");
+
+        rig.awaitProblem(REFUSAL);
+        assertThat(rig.contents()).isEmpty();
+        rig.sql("DROP TABLE odd");
+        Eventually.until("status is clear", () -> rig.problems().isEmpty());
+    }
+
+    @Test
+    void captureResumesOnAServerThatCannotTellItsReplayPosition() {
+        rig.sql("CREATE TABLE t AS SELECT 1 AS n", unsupported("pg_last_wal_replay_lsn", ""));
+        rig.start();
+        long history = rig.history();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql("INSERT INTO t VALUES (2)");
+
+        rig.startCapture();
+
+        rig.assertMirrored();
+        assertThat(rig.history()).isEqualTo(history);
+    }
+
+    @Test
+    void theCheckNamesAFunctionThatCaptureCannotDoWithout() {
+        rig.sql(unsupported("pg_walfile_name", "pg_lsn").replace("RETURNS pg_lsn", "RETURNS text"));
+
+        assertThatThrownBy(() -> Readiness.check(rig.config())).hasMessageContaining("no pg_walfile_name");
+    }
+
+    private static String unsupported(String function, String parameters) {
+        return """
+                SET allow_system_table_mods = on; ALTER FUNCTION %1$s(%2$s) RENAME TO hidden;
+                CREATE FUNCTION pg_catalog.%1$s(%2$s) RETURNS pg_lsn LANGUAGE plpgsql
+                AS $$ BEGIN RAISE feature_not_supported USING MESSAGE = 'this server has no %1$s'; END $$""".formatted(function, parameters);
+    }
+}
