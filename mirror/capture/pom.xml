@@ -15,6 +15,10 @@
       <artifactId>tidewater-table</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-testkit</artifactId>
       <scope>test</scope>

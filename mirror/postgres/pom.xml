@@ -26,10 +26,6 @@
       <artifactId>tidewater-dialect</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-capture</artifactId>
     </dependency>

@@ -1,7 +1,5 @@
 package io.tidewater.postgres;
 
-import java.util.stream.Stream;
-import io.tidewater.postgres.install.Refusals;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
@@ -16,6 +14,7 @@ import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Leftovers;
 import io.tidewater.postgres.install.OtherMirror;
 import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.install.Refusals;
 import io.tidewater.postgres.read.OpenWriters;
 import io.tidewater.postgres.slot.RestartPoints;
 import io.tidewater.postgres.slot.SlotState;
@@ -39,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +60,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     /** What the database last said. */
     record Health(
-            long endOfLog,
-            SlotState slot,
-            Collection<String> tablesLeftOut,
-            List<OtherMirror> others,
-            long nanoTime) {}
+            long endOfLog, SlotState slot, Collection<String> tablesLeftOut, List<OtherMirror> others, long nanoTime) {}
 
     private final Environment environment;
     private final SourceConnections links;
@@ -187,7 +183,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                         Installation.unpublished(link).forEach(this::announce);
                     }
                 }
-                List<String> missing = Stream.concat(Refusals.sentences(link).stream(), outOfReach.values().stream()).toList();
+                List<String> missing = Stream.concat(Refusals.sentences(link).stream(), outOfReach.values().stream())
+                        .toList();
                 // A concurrent detach announces itself, but its weak lock lets an older description commit after that.
                 link.query(
                                 "SELECT pg_partition_root(inhparent)::bigint FROM pg_inherits WHERE inhdetachpending",
@@ -234,7 +231,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     if (!isChoiceInForce(published)) {
                         outlastOpenDdl(link);
                     }
-                    Refusals.forget(link); unannounced.addAll(Installation.tables(link));
+                    Refusals.forget(link);
+                    unannounced.addAll(Installation.tables(link));
                 }
                 var announcer = new Announcer(link, table -> lockWait = Optional.of(table));
                 announceRequested(announcer);

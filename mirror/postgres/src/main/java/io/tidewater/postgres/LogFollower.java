@@ -1,10 +1,7 @@
 package io.tidewater.postgres;
 
-import com.google.common.collect.Streams;
-import io.tidewater.base.Settings;
-import io.tidewater.postgres.rows.RowIndex;
-import io.tidewater.postgres.rows.StreamWaits;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
@@ -26,8 +23,10 @@ import io.tidewater.postgres.history.Standbys;
 import io.tidewater.postgres.history.Timelines;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.RowLimit;
 import io.tidewater.postgres.rows.StoredRows;
+import io.tidewater.postgres.rows.StreamWaits;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.postgres.schema.InPlaceDdl;
 import io.tidewater.postgres.schema.MirrorCatalog;
@@ -44,7 +43,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +87,8 @@ final class LogFollower implements AutoCloseable {
     private final MirrorCatalog catalog;
     private final InPlaceDdl upkeep;
     private final Housekeeper housekeeper;
-    private final Copier copier; private final StreamWaits waits;
+    private final Copier copier;
+    private final StreamWaits waits;
     private final ChangeDecoder changes;
     private final StreamedTransactions streamed;
     private final SlotReader slot;
@@ -106,7 +105,7 @@ final class LogFollower implements AutoCloseable {
     private volatile long publishedPosition;
     private long receivedNanos;
     private volatile long silentNanos;
-    
+
     private int transaction;
     private long lastCommit;
     private String catalogKey;
@@ -143,10 +142,13 @@ final class LogFollower implements AutoCloseable {
                 context.environment(),
                 context.get(Settings.TABLES_RETENTION));
         this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
-        this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper, new Published()); this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
+        this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper, new Published());
+        this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
         this.readers = readers;
-        this.upkeep =
-                new InPlaceDdl(catalog, new StoredRows(environment, mirrorWriter, waits, this::atLastCommit), housekeeper::announceView);
+        this.upkeep = new InPlaceDdl(
+                catalog,
+                new StoredRows(environment, mirrorWriter, waits, this::atLastCommit),
+                housekeeper::announceView);
         this.auditor = new SourceAuditor(context.config(), database, receipts, catalog, housekeeper, new Published());
         boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
@@ -162,7 +164,8 @@ final class LogFollower implements AutoCloseable {
                 RowLimit.of(context.config()),
                 database.messagePrefix(),
                 receipts,
-                waits, () -> stage == Stage.REBUILDING);
+                waits,
+                () -> stage == Stage.REBUILDING);
         this.streamed =
                 new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
         this.lastCommit = start.from();
@@ -201,12 +204,14 @@ final class LogFollower implements AutoCloseable {
         start.continued().ifPresent(last -> {
             Supplier<Snapshot> mirror =
                     Suppliers.memoize(() -> readers.get().withPartialCopiesAt(new Position(last.position())));
-            
+
             for (MirroredTable table : unindexed) {
-                
+
                 if (!waits.finishOrHold(table, mirrorWriter.loadIndex(mirror.get(), table), RowIndex.WHY_NEEDED)) {
-                    catalog.copyAgain(table, RowIndex.WHY_NEEDED); } }
-last.copies().forEach(copy -> copier.resume(copy, mirror));
+                    catalog.copyAgain(table, RowIndex.WHY_NEEDED);
+                }
+            }
+            last.copies().forEach(copy -> copier.resume(copy, mirror));
         });
         if (stage != Stage.REPLAYING) {
             lessons.unstreamedThrough = 0; // It was a place in another history.
@@ -230,7 +235,7 @@ last.copies().forEach(copy -> copier.resume(copy, mirror));
             throw switchToText(e);
         } catch (DatabaseException e) {
             throw e.isMissingFunction() && !lessons.needsText ? switchToText(e) : e;
-        } 
+        }
     }
 
     private ResumeRequest switchToText(RuntimeException cause) {
@@ -293,7 +298,7 @@ last.copies().forEach(copy -> copier.resume(copy, mirror));
     }
 
     private Optional<Snapshot> atLastCommit() {
-        
+
         return stage == Stage.FOLLOWING
                 ? readers.get().withUnverifiedAt(new Position(lastCommit + start.positionShift()), Duration.ZERO)
                 : Optional.empty();
@@ -342,7 +347,9 @@ last.copies().forEach(copy -> copier.resume(copy, mirror));
         }
         var bookmark = new Bookmark(
                 start.history(),
-                start.run(), lineage, start.server().run().started(),
+                start.run(),
+                lineage,
+                start.server().run().started(),
                 start.positionShift(),
                 previous,
                 end,
@@ -354,7 +361,8 @@ last.copies().forEach(copy -> copier.resume(copy, mirror));
                 0,
                 Optional.empty());
         mirrorWriter.commit(position, timeMicros, () -> bookmark.toCursor(start.identity()));
-        commits.increment(); waits.committed();
+        commits.increment();
+        waits.committed();
     }
 
     private void checkAgainstPublished(long end, long timeMicros) {
@@ -406,7 +414,6 @@ last.copies().forEach(copy -> copier.resume(copy, mirror));
                 slot.standbyStretches(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
-                
                 slot.queue().streamedMessages());
     }
 
@@ -427,12 +434,14 @@ last.copies().forEach(copy -> copier.resume(copy, mirror));
             long standbyStretches,
             long stalls,
             Duration streamSilence,
-            
+
             long streamedMessages) {}
 
     private final class Published implements SourceAuditor.Mirror, Copier.Published {
         @Override
-        public boolean takesCommits() { return stage != Stage.REBUILDING; }
+        public boolean takesCommits() {
+            return stage != Stage.REBUILDING;
+        }
 
         @Override
         public Snapshot atLastCommit() {

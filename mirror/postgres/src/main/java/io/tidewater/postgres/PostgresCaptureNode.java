@@ -155,7 +155,7 @@ public final class PostgresCaptureNode implements Node {
         if (source.isCreatingSlot()) {
             problems.add("Creating the replication slot, which waits for PostgreSQL's open transactions to end.");
         }
-        
+
         if (source.isThrottled()) {
             problems.add("Capture is waiting, because apply is more than source.max_pending_rows behind.");
         }

@@ -2,7 +2,6 @@ package io.tidewater.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import io.tidewater.base.HighestPosition;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
@@ -11,13 +10,13 @@ import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
+import io.tidewater.capture.disk.JournaledMap;
+import io.tidewater.capture.disk.RecentValues;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.decode.UnreadableNotice;
-import io.tidewater.postgres.disk.JournaledMap;
-import io.tidewater.postgres.disk.RecentValues;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.history.PositionShift;
@@ -53,7 +52,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +78,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private final RereadHints lessons = new RereadHints();
     private final LongAdder indexLoads = new LongAdder();
     private final LongAdder valueLookups = new LongAdder();
-    private @Nullable SlotLease lease; private List<MirroredTable> unindexed = List.of();
+    private @Nullable SlotLease lease;
+    private List<MirroredTable> unindexed = List.of();
     private volatile @Nullable Resumed resumed;
     private volatile @Nullable LogFollower follower;
     private volatile @Nullable SourceConnection creatingSlot;
@@ -163,7 +162,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 new OmittedValues(
                         context.environment(), lessons.trackedTables, recent, this::newestMirror, valueLookups));
         unindexed = index.recover(start.catalog().tables().stream()
-                .filter(table -> start.continued().isPresent() && !start.catalog().isPending(table))
+                .filter(table ->
+                        start.continued().isPresent() && !start.catalog().isPending(table))
                 .toList());
     }
 
@@ -225,7 +225,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 context.config(),
                 catalog,
                 cursor.stream().allMatch(it -> it.identity().equals(identity)));
-        boolean sameHistory = cursor.filter(it -> it.identity().equals(identity) && Bookmark.of(it).isFrom(server))
+        boolean sameHistory = cursor.filter(
+                        it -> it.identity().equals(identity) && Bookmark.of(it).isFrom(server))
                 .isPresent();
         boolean mayBeRestored = !sameHistory && !hasPublished;
         if (mayBeRestored) {

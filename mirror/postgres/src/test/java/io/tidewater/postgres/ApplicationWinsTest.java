@@ -11,7 +11,6 @@ import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -109,14 +108,14 @@ class ApplicationWinsTest extends OnEachVersion {
         try (Connection paused = rig.connect()) {
             paused.createStatement()
                     .execute("SELECT pg_create_physical_replication_slot('%s_1', true, true)".formatted(name));
-            assertThatThrownBy(() -> rig.sql("SET statement_timeout = '30s'", "DROP INDEX CONCURRENTLY t_wide")).hasMessageContaining("Tidewater is not running");
+            assertThatThrownBy(() -> rig.sql("SET statement_timeout = '30s'", "DROP INDEX CONCURRENTLY t_wide"))
+                    .hasMessageContaining("Tidewater is not running");
         }
         rig.startCapture();
         rig.sql("UPDATE t SET v = 2");
         rig.assertMirrored();
     }
 
-    
     @Test
     void aTableWithoutAKeyTakesUpdatesAfterAMoveToVersion18(@TempDir Path folder) throws IOException, SQLException {
         assumeTrue(version < 18);
@@ -139,9 +138,15 @@ class ApplicationWinsTest extends OnEachVersion {
         rig.start();
         rig.stopCaptureButKeepItsDisk();
 
-        assertThatThrownBy(() -> rig.sql("DROP INDEX CONCURRENTLY t_wide")).rootCause().hasMessageContaining("ALTER TABLE public.t REPLICA IDENTITY DEFAULT");
+        assertThatThrownBy(() -> rig.sql("DROP INDEX CONCURRENTLY t_wide"))
+                .rootCause()
+                .hasMessageContaining("ALTER TABLE public.t REPLICA IDENTITY DEFAULT");
 
-        rig.sql("UPDATE t SET v = 2", "ALTER TABLE t REPLICA IDENTITY DEFAULT", "DROP INDEX CONCURRENTLY t_wide", "UPDATE t SET v = 3");
+        rig.sql(
+                "UPDATE t SET v = 2",
+                "ALTER TABLE t REPLICA IDENTITY DEFAULT",
+                "DROP INDEX CONCURRENTLY t_wide",
+                "UPDATE t SET v = 3");
         rig.startCapture();
         rig.assertMirrored();
     }
@@ -241,7 +246,7 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
-    void norDoesDdlThatBringsItsTableIntoTheMirror() throws SQLException {
+    void ddlThatBringsATableIntoTheMirrorDoesNotWaitForItsOtherPartitions() throws SQLException {
         rig.sql("""
                 CREATE TABLE p (id int) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);
                 CREATE UNLOGGED TABLE p2 PARTITION OF p FOR VALUES IN (2)""");

@@ -1,13 +1,9 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.base.Gauges;
-import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.FaultyStore;
-import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -2,15 +2,14 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.base.Settings;
 import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tidewater.scan.snapshot.Snapshot;
 
 /** The mirror's rows cannot be read for a while, which stands for a table that takes longer than any promise allows. */
 @Timeout(180)
@@ -97,7 +95,12 @@ class HeldTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ALTER TABLE t ADD m int DEFAULT 1", "ALTER TABLE t ALTER n TYPE int USING n + 1", "ALTER TABLE t ATTACH PARTITION t3 DEFAULT"})
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t ADD m int DEFAULT 1",
+                "ALTER TABLE t ALTER n TYPE int USING n + 1",
+                "ALTER TABLE t ATTACH PARTITION t3 DEFAULT"
+            })
     void ddlThatTheHeldChangesCannotFollowCopiesTheTable(String ddl) {
         int id = hold("t", "DROP TABLE t0");
         rig.sql("UPDATE t SET n = 5", ddl);
@@ -109,7 +112,8 @@ class HeldTableTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"t, DROP TABLE t0, UPDATE t SET n = 5", "hits, DELETE FROM hits WHERE n = 1, UPDATE hits SET n = n + 1"})
+    @CsvSource({"t, DROP TABLE t0, UPDATE t SET n = 5", "hits, DELETE FROM hits WHERE n = 1, UPDATE hits SET n = n + 1"
+    })
     void aRestartLosesNoHeldChange(String table, String slow, String later) {
         hold(table, slow);
         rig.sql(later);
@@ -168,7 +172,6 @@ class HeldTableTest {
         return id;
     }
 
-    
     private Snapshot start() {
         rig.start();
         Snapshot mirror = rig.settled();
@@ -181,7 +184,9 @@ class HeldTableTest {
         long end = rig.endOfLog();
         Eventually.until("the later commit is published", () -> {
             rig.tick();
-            return Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow()).commit() > end;
+            return Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())
+                            .commit()
+                    > end;
         });
         return end;
     }

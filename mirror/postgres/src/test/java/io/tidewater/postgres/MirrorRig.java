@@ -1,6 +1,5 @@
 package io.tidewater.postgres;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.ClusterConfig;
@@ -60,6 +59,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -83,7 +83,15 @@ final class MirrorRig implements AutoCloseable {
         this.folder = folder;
         this.config = ClusterConfig.generate(
                 TestNodes.onLoopback(Role.CAPTURE, 1, folder),
-                Map.of("source.url", url(), "capture.interval", "10ms", "source.copy_workers", "2", "source.max_table_wait", System.getProperty("test.tableWait", "10m")));
+                Map.of(
+                        "source.url",
+                        url(),
+                        "capture.interval",
+                        "10ms",
+                        "source.copy_workers",
+                        "2",
+                        "source.max_table_wait",
+                        System.getProperty("test.tableWait", "10m")));
         reconnect();
     }
 

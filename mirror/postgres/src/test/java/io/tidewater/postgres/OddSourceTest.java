@@ -18,7 +18,8 @@ class OddSourceTest extends OnEachVersion {
               END IF;
             END $$;
             CREATE EVENT TRIGGER protect ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION public.protect()""";
-    private static final String REFUSAL = "public.odd is left out, since preparing it fails: an extension manages this table.";
+    private static final String REFUSAL =
+            "public.odd is left out, since preparing it fails: an extension manages this table.";
 
     @Test
     void aTableThatRefusesDdlIsLeftOutAndNamedUntilARestartCanPrepareIt() {

@@ -1,8 +1,8 @@
 package io.tidewater.postgres.copy;
 
 import com.google.common.primitives.Longs;
-import io.tidewater.postgres.disk.LocalStore;
-import io.tidewater.postgres.rows.PartialUpdate;
+import io.tidewater.capture.disk.LocalStore;
+import io.tidewater.capture.table.PartialUpdate;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import java.nio.ByteBuffer;

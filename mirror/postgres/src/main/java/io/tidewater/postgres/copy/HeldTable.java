@@ -1,13 +1,14 @@
 package io.tidewater.postgres.copy;
 
-import io.tidewater.table.row.RowWriter;
-import io.tidewater.table.row.Operation;
-import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.capture.table.HeldChanges;
+import io.tidewater.capture.table.PartialUpdate;
 import io.tidewater.postgres.rows.MirrorWriter;
-import io.tidewater.postgres.rows.PartialUpdate;
 import io.tidewater.postgres.rows.RowScan;
 import io.tidewater.postgres.rows.StreamWaits.LaterScan;
 import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.row.RowWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,7 +66,8 @@ final class HeldTable extends TableCopy {
     }
 
     @Override
-    boolean change(MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
+    boolean change(
+            MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         held.add(new HeldChanges.Change(commit, transaction, Operation.UPDATE, true, update.toBytes()));
         return true;
     }
@@ -98,7 +100,8 @@ final class HeldTable extends TableCopy {
             if (!scanIsNext && held.size() == 0) {
                 return Outcome.DONE;
             }
-            Optional<LaterScan> first = scanIsNext ? Optional.of(queued.remove().scan()) : preparationFor(table, held.peek());
+            Optional<LaterScan> first =
+                    scanIsNext ? Optional.of(queued.remove().scan()) : preparationFor(table, held.peek());
             if (first.isPresent()) {
                 due = new Due(streamedThrough, first.get());
                 isPrepared = !scanIsNext;
@@ -122,7 +125,8 @@ final class HeldTable extends TableCopy {
         }
         boolean isFirst = !hasLookedUp;
         hasLookedUp = true;
-        return Optional.of((mirror, now) -> writer.omittedValues().lookUpHeld(mirror, now, change.update(), held.formerKeys(), isFirst));
+        return Optional.of((mirror, now) ->
+                writer.omittedValues().lookUpHeld(mirror, now, change.update(), held.formerKeys(), isFirst));
     }
 
     /** Returns its size. */
@@ -154,7 +158,8 @@ final class HeldTable extends TableCopy {
 
     @Override
     String describe(MirroredTable table) {
-        return "Holding %s, which cannot be read meanwhile: %,d rows read from the mirror, %,d changes wait.".formatted(table.source(), scan == null ? 0 : scan.rows(), held.size());
+        return "Holding %s, which cannot be read meanwhile: %,d rows read from the mirror, %,d changes wait."
+                .formatted(table.source(), scan == null ? 0 : scan.rows(), held.size());
     }
 
     @Override

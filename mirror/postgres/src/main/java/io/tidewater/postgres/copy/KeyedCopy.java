@@ -1,12 +1,13 @@
 package io.tidewater.postgres.copy;
 
+import io.tidewater.capture.table.HeldChanges;
+import io.tidewater.capture.table.PartialUpdate;
+import io.tidewater.capture.table.RowParts;
 import io.tidewater.postgres.read.MirrorRows;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.SourceTableReader;
 import io.tidewater.postgres.read.VisibleTransactions;
-import io.tidewater.postgres.rows.PartialUpdate;
-import io.tidewater.postgres.rows.RowParts;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.PartitionFilter;
 import io.tidewater.scan.Scan;
@@ -153,7 +154,7 @@ final class KeyedCopy extends TableCopy {
     }
 
     @Override
-boolean change(
+    boolean change(
             MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         workshop.mirrorWriter.omittedValues().requireTracked(table);
         if (loading != null) {

@@ -1,6 +1,7 @@
 package io.tidewater.postgres.copy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.capture.table.HeldChanges;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.SourceTableReader;
 import io.tidewater.postgres.read.VisibleTransactions;

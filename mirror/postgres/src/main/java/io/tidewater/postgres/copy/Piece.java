@@ -1,7 +1,7 @@
 package io.tidewater.postgres.copy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidewater.postgres.disk.Spool;
+import io.tidewater.capture.disk.Spool;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.table.codec.ByteOutput;

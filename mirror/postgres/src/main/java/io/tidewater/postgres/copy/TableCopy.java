@@ -1,16 +1,16 @@
 package io.tidewater.postgres.copy;
 
-import io.tidewater.postgres.rows.PartialUpdate;
-import java.util.function.Supplier;
-import java.util.List;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.capture.table.PartialUpdate;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.GeneratedColumn;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pieces of one table's copy to the stream. It runs on capture's thread. */
@@ -67,7 +67,10 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
      *
      * @param upcoming the former keys of the updates that follow
      */
-    boolean change(MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) { return false; }
+    boolean change(
+            MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
+        return false;
+    }
 
     /**
      * @param streamedThrough the end of the last commit that the stream has brought

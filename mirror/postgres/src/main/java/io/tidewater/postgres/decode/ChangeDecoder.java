@@ -1,18 +1,17 @@
 package io.tidewater.postgres.decode;
 
-import java.util.function.BooleanSupplier;
-import io.tidewater.postgres.rows.RowScan;
-import io.tidewater.postgres.rows.StreamWaits;
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.capture.table.PartialUpdate;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.facts.FactWriter;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.OmittedValues;
-import io.tidewater.postgres.rows.PartialUpdate;
 import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.RowLimit;
+import io.tidewater.postgres.rows.RowScan;
+import io.tidewater.postgres.rows.StreamWaits;
 import io.tidewater.postgres.rows.UnfitValueException;
 import io.tidewater.postgres.schema.FunctionChange;
 import io.tidewater.postgres.schema.InPlaceDdl;
@@ -29,11 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each event inside a transaction where it belongs: to the mirror, to the copy of its table, or nowhere. */
@@ -49,7 +47,8 @@ public final class ChangeDecoder {
     private final LookAhead lookAhead;
     private final String noticePrefix;
     private final Receipts receipts;
-    private final StreamWaits waits; private final BooleanSupplier isRebuilding;
+    private final StreamWaits waits;
+    private final BooleanSupplier isRebuilding;
     private final DoubtfulNotices doubtful;
     private final Map<Long, RelationLayout> relations = new HashMap<>();
     private final Map<Long, RowEvents> decoders = new HashMap<>();
@@ -65,16 +64,16 @@ public final class ChangeDecoder {
     private boolean listed;
 
     /** Whether the change in hand goes to the copier instead of the mirror. */
- private boolean isDiverted;
+    private boolean isDiverted;
 
- /** Why the change in hand cannot be passed on, should it turn out so. */
+    /** Why the change in hand cannot be passed on, should it turn out so. */
     private String misfit = MISFIT;
 
     /**
      * @param announce asks for a fresh description of the table with an oid
      * @param facts takes the same requests for the database's attributes
      * @param isRebuilding whether everything is being copied, so that nobody sees a table being copied again
-*/
+     */
     public ChangeDecoder(
             MirrorCatalog catalog,
             InPlaceDdl upkeep,
@@ -86,7 +85,10 @@ public final class ChangeDecoder {
             RowLimit limit,
             String noticePrefix,
             Receipts receipts,
-            StreamWaits waits, BooleanSupplier isRebuilding) { this.waits = waits; this.isRebuilding = isRebuilding;
+            StreamWaits waits,
+            BooleanSupplier isRebuilding) {
+        this.waits = waits;
+        this.isRebuilding = isRebuilding;
         this.receipts = receipts;
         this.lookAhead = lookAhead;
         this.limit = limit;
@@ -100,7 +102,7 @@ public final class ChangeDecoder {
         this.noticePrefix = noticePrefix;
         this.upkeep = upkeep;
         this.doubtful = new DoubtfulNotices(catalog, upkeep, announce, facts);
-        }
+    }
 
     /** Takes the changes of a table to where they belong. One that cannot wait for its rows holds the table, and goes there. */
     private final class Router implements RowEvents.Changes {
@@ -118,15 +120,19 @@ public final class ChangeDecoder {
 
         @Override
         public boolean accept(MirroredTable table, PartialUpdate update) {
-            if (update.omitted().stream().anyMatch(index -> Refill.since(table.schema().columns().get(index)).isPresent())) {
+            if (update.omitted().stream()
+                    .anyMatch(index ->
+                            Refill.since(table.schema().columns().get(index)).isPresent())) {
                 return misfit("an update left out a large value of a column that is being read again");
             }
             if (!mayComplete(table, update)) {
                 return false;
             }
-            boolean fits = waits.outlast(table, () -> isDiverted
-                    ? copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table))
-                    : mirrorWriter.update(table, update, () -> upcomingKeys(table), limit));
+            boolean fits = waits.outlast(
+                    table,
+                    () -> isDiverted
+                            ? copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table))
+                            : mirrorWriter.update(table, update, () -> upcomingKeys(table), limit));
             return fits || misfit("an update left out a large value that the mirror lacks, or makes its row too large");
         }
     }
@@ -242,7 +248,8 @@ public final class ChangeDecoder {
             stray(leaf);
             return;
         }
-        isDiverted = catalog.isClosed(table) || table.lacks(leaf); if (isDiverted ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
+        isDiverted = catalog.isClosed(table) || table.lacks(leaf);
+        if (isDiverted ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
             return;
         }
         try {

@@ -1,8 +1,8 @@
 package io.tidewater.postgres.decode;
 
 import com.google.common.collect.Iterators;
-import io.tidewater.postgres.disk.Spool;
-import io.tidewater.postgres.rows.PartialUpdate;
+import io.tidewater.capture.disk.Spool;
+import io.tidewater.capture.table.PartialUpdate;
 import io.tidewater.postgres.rows.UnfitValueException;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.postgres.schema.MirroredTable;

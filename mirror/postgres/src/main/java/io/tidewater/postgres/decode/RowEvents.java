@@ -1,6 +1,6 @@
 package io.tidewater.postgres.decode;
 
-import io.tidewater.postgres.rows.PartialUpdate;
+import io.tidewater.capture.table.PartialUpdate;
 import io.tidewater.postgres.rows.RowLimit;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.postgres.schema.MirroredTable;

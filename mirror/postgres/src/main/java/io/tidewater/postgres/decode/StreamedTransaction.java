@@ -2,7 +2,7 @@ package io.tidewater.postgres.decode;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tidewater.postgres.disk.Spool;
+import io.tidewater.capture.disk.Spool;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.slot.Message;
 import java.util.BitSet;

@@ -3,9 +3,9 @@ package io.tidewater.postgres.decode;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import io.tidewater.capture.disk.Spool;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
-import io.tidewater.postgres.disk.Spool;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.slot.Message;
@@ -123,7 +123,8 @@ public final class StreamedTransactions implements AutoCloseable {
                 case ExpectedTables.Noticed noticed -> changes.notice(noticed.logged());
                 case ExpectedTables.Truncated truncated -> changes.noteTruncation(truncated.leaves());
                 case ExpectedTables.Assumed assumed -> {
-                    if (!assumed.table().equals(changes.writing(assumed.leaf())) || (!published && !changes.takesEarlyRows(assumed.table()))) {
+                    if (!assumed.table().equals(changes.writing(assumed.leaf()))
+                            || (!published && !changes.takesEarlyRows(assumed.table()))) {
                         throw new ReadAgain(assumed.table().source() + " changed while it was open");
                     }
                 }

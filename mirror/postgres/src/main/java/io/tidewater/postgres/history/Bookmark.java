@@ -1,6 +1,5 @@
 package io.tidewater.postgres.history;
 
-import io.tidewater.postgres.connection.Server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -9,9 +8,10 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.Position;
+import io.tidewater.capture.disk.JournaledMap;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.copy.CopyProgress;
-import io.tidewater.postgres.disk.JournaledMap;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.SourceCursor;
@@ -36,7 +36,8 @@ import java.util.Optional;
 public record Bookmark(
         long history,
         long run,
-        Timelines lineage, String serverStart,
+        Timelines lineage,
+        String serverStart,
         long positionShift,
         long previousCommit,
         long commit,
@@ -52,7 +53,8 @@ public record Bookmark(
     record OldCopy(int tableId) {}
 
     public Bookmark {
-        lineage = Objects.requireNonNullElse(lineage, Timelines.UNKNOWN); serverStart = Objects.requireNonNullElse(serverStart, "");
+        lineage = Objects.requireNonNullElse(lineage, Timelines.UNKNOWN);
+        serverStart = Objects.requireNonNullElse(serverStart, "");
         copies = Objects.requireNonNullElse(
                 copies,
                 copy.map(old -> List.of(CopyProgress.lost(old.tableId()))).orElse(List.of()));
@@ -74,7 +76,8 @@ public record Bookmark(
         return new Bookmark(
                 last.map(Bookmark::history).orElse(0L),
                 0,
-                Timelines.of(last), last.map(Bookmark::serverStart).orElse(""),
+                Timelines.of(last),
+                last.map(Bookmark::serverStart).orElse(""),
                 last.map(Bookmark::positionShift).orElse(0L),
                 0,
                 last.map(Bookmark::commit).orElse(0L),

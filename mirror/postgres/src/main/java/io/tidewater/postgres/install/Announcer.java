@@ -1,11 +1,8 @@
 package io.tidewater.postgres.install;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import java.util.Optional;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -14,9 +11,12 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Prepares tables and writes their descriptions to the log. One that is locked is set aside, and one that keeps
  * failing is {@linkplain Refusals refused}, so that the others go on. */
@@ -25,11 +25,11 @@ public final class Announcer {
     private static final int TABLES_PER_COMMIT = 100;
 
     /** Others' DDL can make an attempt fail in many ways, but hardly so many in a row. */
- private static final int FAILURES_BEFORE_REFUSAL = 3;
+    private static final int FAILURES_BEFORE_REFUSAL = 3;
 
- private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
 
- private enum Step {
+    private enum Step {
         PREPARE,
         DESCRIBE
     }
@@ -41,9 +41,9 @@ public final class Announcer {
     private final SequencedMap<Long, Step> locked = new LinkedHashMap<>();
 
     /** By oid, how often it has failed since it was last announced. */
- private final Multiset<Long> failures = HashMultiset.create();
+    private final Multiset<Long> failures = HashMultiset.create();
 
- /** @param onWait gets the name of each table that is set aside */
+    /** @param onWait gets the name of each table that is set aside */
     public Announcer(SourceConnection link, Consumer<String> onWait) {
         this.link = link;
         this.onWait = onWait;
@@ -58,8 +58,11 @@ public final class Announcer {
     public void announce(Collection<Long> tables) {
         List<Long> prepared = new ArrayList<>();
         for (long table : tables) {
-            if (succeeds(table, Step.PREPARE, () -> prepare(link, table, false))) { prepared.add(table); } }
-for (List<Long> some : Lists.partition(prepared, TABLES_PER_COMMIT)) {
+            if (succeeds(table, Step.PREPARE, () -> prepare(link, table, false))) {
+                prepared.add(table);
+            }
+        }
+        for (List<Long> some : Lists.partition(prepared, TABLES_PER_COMMIT)) {
             describe(some, false);
         }
     }
@@ -94,7 +97,9 @@ for (List<Long> some : Lists.partition(prepared, TABLES_PER_COMMIT)) {
                 "SELECT CASE WHEN ? THEN @mirror@.queue_for(id::oid) END, @mirror@.announce(id::oid) FROM unnest(?::bigint[]) id",
                 again,
                 Longs.toArray(tables));
-        if (tables.size() == 1 ? succeeds(tables.getFirst(), Step.DESCRIBE, attempt) : failureOf(attempt).isEmpty()) {
+        if (tables.size() == 1
+                ? succeeds(tables.getFirst(), Step.DESCRIBE, attempt)
+                : failureOf(attempt).isEmpty()) {
             failures.removeAll(tables);
             // No lock orders the word that a table is left out with the DDL that brings it back.
             announce(among(leftOut, true));

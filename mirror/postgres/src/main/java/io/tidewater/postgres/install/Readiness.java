@@ -1,10 +1,10 @@
 package io.tidewater.postgres.install;
 
-import io.tidewater.postgres.connection.Server;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.table.schema.Attributes;
@@ -47,8 +47,8 @@ public final class Readiness {
                 problems.addAll(replicationProblem(database).stream().toList());
             }
             refuse(database, problems);
- var _ = Server.Run.of(link); // A managed service may lack a function that this needs.
- checkExclusions.accept(link);
+            var _ = Server.Run.of(link); // A managed service may lack a function that this needs.
+            checkExclusions.accept(link);
             // The installed functions know best what they would do. Closing the connection takes them away again.
             link.run("BEGIN");
             Ownership.claim(link);

@@ -1,10 +1,10 @@
 package io.tidewater.postgres.rows;
 
-import io.tidewater.scan.snapshot.Snapshot;
-import java.util.List;
 import io.tidewater.base.Position;
 import io.tidewater.capture.ChangeSink;
+import io.tidewater.capture.table.PartialUpdate;
 import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
@@ -14,6 +14,7 @@ import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -177,9 +178,7 @@ public final class MirrorWriter {
         }
 
         public boolean accepts(MirroredTable table) {
-            return !notesRows(table)
-                    && !unsettled.contains(table.id())
-                    && !table.isPartial();
+            return !notesRows(table) && !unsettled.contains(table.id()) && !table.isPartial();
         }
 
         /** Only inserts, if the table has no key. */
@@ -219,10 +218,14 @@ public final class MirrorWriter {
     }
 
     /** Whether each of its rows goes to capture's disk too, in commit order. */
-    public boolean notesRows(MirroredTable table) { return index.covers(table) || omittedValues.tracks(table); }
+    public boolean notesRows(MirroredTable table) {
+        return index.covers(table) || omittedValues.tracks(table);
+    }
 
     /** See {@link RowIndex#load}. */
-    public RowScan loadIndex(Snapshot mirror, MirroredTable table) { return index.load(mirror, table); }
+    public RowScan loadIndex(Snapshot mirror, MirroredTable table) {
+        return index.load(mirror, table);
+    }
 
     /** Rows that its copy has passed on may await the next commit. */
     public void noteCopied(int tableId) {

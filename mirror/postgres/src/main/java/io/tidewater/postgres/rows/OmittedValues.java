@@ -6,15 +6,12 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.tidewater.base.Environment;
-import io.tidewater.base.UserError;
 import io.tidewater.capture.ResumeRequest;
+import io.tidewater.capture.disk.RecentValues;
+import io.tidewater.capture.table.PartialUpdate;
+import io.tidewater.capture.table.RowParts;
 import io.tidewater.postgres.connection.SourceConnection;
-import io.tidewater.postgres.disk.RecentValues;
-import io.tidewater.postgres.read.MirrorRows;
 import io.tidewater.postgres.schema.MirroredTable;
-import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.ReadException;
-import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
@@ -45,9 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OmittedValues implements AutoCloseable {
     /** Why a table is held or copied again. */
- public static final String WHY_NEEDED = "its updates leave out large values, which must be looked up";
+    public static final String WHY_NEEDED = "its updates leave out large values, which must be looked up";
 
- /** A snapshot's files are removed some time after they are replaced. */
+    /** A snapshot's files are removed some time after they are replaced. */
     private static final Duration SNAPSHOT_LIFE = Duration.ofMinutes(1);
 
     private final Environment environment;
@@ -134,7 +131,7 @@ public final class OmittedValues implements AutoCloseable {
         List<Value> key = RowParts.key(schema, update.formerKey(), 0);
         Optional<byte[]> noted = recent.get(entry(schema, key)).or(() -> {
             fetch(table, unknownKeys(schema, update, upcoming.get()));
-return recent.get(entry(schema, key));
+            return recent.get(entry(schema, key));
         });
         return noted.map(bytes -> valuesOf(schema, bytes))
                 .filter(values -> update.omitted().stream().allMatch(index -> values.get(index) != null))
@@ -143,7 +140,9 @@ return recent.get(entry(schema, key));
 
     /** Whether {@link #complete} needs no look into the mirror. */
     public boolean knows(MirroredTable table, PartialUpdate update) {
-        return tracks(table) && recent.get(entry(table.schema(), RowParts.key(table.schema(), update.formerKey(), 0))).isPresent();
+        return tracks(table)
+                && recent.get(entry(table.schema(), RowParts.key(table.schema(), update.formerKey(), 0)))
+                        .isPresent();
     }
 
     /** What {@link #complete} would look up, for a tracked table. It is good only until the next commit. */
@@ -158,7 +157,8 @@ return recent.get(entry(schema, key));
      * @param exact has all its changes so far
      * @param mayNoteAll whether to note every row if there is room, which spares all later looks
      */
-    public RowScan lookUpHeld(Snapshot exact, MirroredTable table, PartialUpdate update, List<byte[]> upcoming, boolean mayNoteAll) {
+    public RowScan lookUpHeld(
+            Snapshot exact, MirroredTable table, PartialUpdate update, List<byte[]> upcoming, boolean mayNoteAll) {
         lookups.increment();
         if (startTracking(table)) {
             mirror = null; // It lacks rows that were not noted.
@@ -172,7 +172,8 @@ return recent.get(entry(schema, key));
                 .flatMap(row -> RowParts.keyIfWhole(schema, row, 0).stream())
                 .distinct()
                 .filter(other -> recent.get(entry(schema, other)).isEmpty());
-        return Stream.concat(Stream.of(RowParts.key(schema, update.formerKey(), 0)), others).toList();
+        return Stream.concat(Stream.of(RowParts.key(schema, update.formerKey(), 0)), others)
+                .toList();
     }
 
     /** Columns may have come and gone since the row was noted. */
@@ -192,7 +193,10 @@ return recent.get(entry(schema, key));
 
     private void fetch(MirroredTable table, List<List<Value>> keys) {
         lookups.increment();
-        for (int attempt = 0; attempt < 2 && recent.get(entry(table.schema(), keys.getFirst())).isEmpty(); attempt++) {
+        for (int attempt = 0;
+                attempt < 2
+                        && recent.get(entry(table.schema(), keys.getFirst())).isEmpty();
+                attempt++) {
             if (attempt > 0) {
                 mirror = null; // It has expired, or is older than the piece of a copy that brought the row.
             }
@@ -218,7 +222,8 @@ return recent.get(entry(schema, key));
                         now.keyColumns().stream(),
                         (a, b) -> a.type().isLong() == b.type().isLong())
                 .allMatch(it -> it);
-        List<Filter> parts = IntStream.range(0, sameForm && !keys.isEmpty() ? schema.keyColumnIds().size() : 0)
+        List<Filter> parts = IntStream.range(
+                        0, sameForm && !keys.isEmpty() ? schema.keyColumnIds().size() : 0)
                 .<Filter>mapToObj(i -> new Filter.In(
                         schema.keyColumnIds().get(i),
                         keys.stream().map(key -> key.get(i)).distinct().toList()))

@@ -1,7 +1,5 @@
 package io.tidewater.postgres.rows;
 
-import java.util.concurrent.atomic.LongAdder;
-import io.tidewater.base.Environment;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
@@ -9,12 +7,10 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
-import io.tidewater.postgres.disk.JournaledMap;
+import io.tidewater.capture.disk.JournaledMap;
 import io.tidewater.postgres.schema.MirroredTable;
-import io.tidewater.scan.Batch;
-import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
@@ -26,11 +22,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Finds the id of a row by its content, for tables without a key. It is a cache on local disk, which outlasts a
@@ -50,7 +45,9 @@ public final class RowIndex {
     /** Before a table's oid, the key which says that all its rows are here. */
     private static final byte COMPLETE = (byte) 0xFE;
 
-    private final Environment environment; private final LongAdder loads; private final JournaledMap map;
+    private final Environment environment;
+    private final LongAdder loads;
+    private final JournaledMap map;
     private final Set<Long> coveredOids;
 
     /**
@@ -62,10 +59,10 @@ public final class RowIndex {
             .maximumSize(REMEMBERED_CONTENTS)
             .build();
 
-    
-
     /** @param coveredOids the tables to cover, to which it adds those that the next index must */
-    public RowIndex(Environment environment, JournaledMap map, Set<Long> coveredOids, LongAdder loads) { this.environment = environment; this.loads = loads;
+    public RowIndex(Environment environment, JournaledMap map, Set<Long> coveredOids, LongAdder loads) {
+        this.environment = environment;
+        this.loads = loads;
         this.map = map;
         this.coveredOids = coveredOids;
     }
@@ -124,9 +121,14 @@ public final class RowIndex {
             map.restore(key(now, writer.addLong(0).buffer(), 0, writer.length(), id), NO_VALUE);
             return true;
         };
-        ScanRequest all = ScanRequest.of(table.id(), table.schema().columns().stream().map(Column::id).toList(), Filter.TRUE);
+        ScanRequest all = ScanRequest.of(
+                table.id(), table.schema().columns().stream().map(Column::id).toList(), Filter.TRUE);
         // Undoing this leaves the table to be read again.
-        return new RowScan(environment, mirror, List.of(new RowScan.Part(all, add)), () -> map.change(completeKey(table.source().oid()), null, NO_VALUE));
+        return new RowScan(
+                environment,
+                mirror,
+                List.of(new RowScan.Part(all, add)),
+                () -> map.change(completeKey(table.source().oid()), null, NO_VALUE));
     }
 
     void add(MirroredTable table, byte[] row, int offset, int length, long id) {

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.rows;
 
-import java.util.Objects;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.tidewater.base.Environment;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowScan implements AutoCloseable {
     private static final Duration FOREVER = Duration.ofNanos(Long.MAX_VALUE);
 
-/** Acts on one row, on capture's thread. */
+    /** Acts on one row, on capture's thread. */
     interface Action {
         /**
          * Returns false to give up.
@@ -97,7 +97,9 @@ public final class RowScan implements AutoCloseable {
     }
 
     /** However long it takes. */
-    Outcome finish(MirroredTable table) { return advance(table, FOREVER, FOREVER); }
+    Outcome finish(MirroredTable table) {
+        return advance(table, FOREVER, FOREVER);
+    }
 
     private boolean take(MirroredTable table, @Nullable Batch batch) {
         if (batch == null) {
@@ -141,7 +143,8 @@ public final class RowScan implements AutoCloseable {
                 throw new CancellationException();
             }
         };
-        return Suppliers.memoize(() -> mirror.scan(first, whenClosed).getFirst().open().cursor());
+        return Suppliers.memoize(
+                () -> mirror.scan(first, whenClosed).getFirst().open().cursor());
     }
 
     @Override

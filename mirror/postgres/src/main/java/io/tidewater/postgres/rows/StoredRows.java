@@ -1,16 +1,11 @@
 package io.tidewater.postgres.rows;
 
-import io.tidewater.base.Environment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.base.UserError;
+import io.tidewater.base.Environment;
 import io.tidewater.postgres.schema.HashBound;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.PartitionFilter;
-import io.tidewater.scan.Batch;
-import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.ReadException;
-import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
@@ -20,7 +15,6 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.Values;
-import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import java.util.List;
 import java.util.Map;
@@ -38,26 +32,35 @@ public final class StoredRows {
     /** Past this, a table is better read from the source, while the stream goes on. */
     private static final long MANY_ROWS = 10_000_000;
 
-    private final Environment environment; private final StreamWaits waits;
-private final MirrorWriter mirrorWriter;
+    private final Environment environment;
+    private final StreamWaits waits;
+    private final MirrorWriter mirrorWriter;
     private final Supplier<Optional<Snapshot>> atLastCommit;
     private final RowWriter writer = new RowWriter();
     private long rowsRead;
 
     /** @param atLastCommit is asked once that commit has had its chance to be published */
-    public StoredRows(Environment environment, MirrorWriter mirrorWriter, StreamWaits waits, Supplier<Optional<Snapshot>> atLastCommit) {
-        this.environment = environment; this.mirrorWriter = mirrorWriter; this.waits = waits;
+    public StoredRows(
+            Environment environment,
+            MirrorWriter mirrorWriter,
+            StreamWaits waits,
+            Supplier<Optional<Snapshot>> atLastCommit) {
+        this.environment = environment;
+        this.mirrorWriter = mirrorWriter;
+        this.waits = waits;
         this.atLastCommit = atLastCommit;
     }
 
     /** Like {@link #insert}, it returns false if it could not pass on every row, which leaves the table wrong. */
     public boolean delete(MirroredTable table, List<PartitionFilter.Share> shares) {
-        return pass(mirror(), table, deletions(table, shares), "the rows of a partition that has gone are being deleted");
+        return pass(
+                mirror(), table, deletions(table, shares), "the rows of a partition that has gone are being deleted");
     }
 
     /** For a held table, whose rows may yet change. */
     public void deleteLater(MirroredTable table, List<PartitionFilter.Share> shares) {
-        waits.holder().scanLater(table, (mirror, now) -> new RowScan(environment, mirror, deletions(now, shares), () -> {}));
+        waits.holder()
+                .scanLater(table, (mirror, now) -> new RowScan(environment, mirror, deletions(now, shares), () -> {}));
     }
 
     private List<RowScan.Part> deletions(MirroredTable table, List<PartitionFilter.Share> shares) {
@@ -100,8 +103,16 @@ private final MirrorWriter mirrorWriter;
                 moves ? Operation.INSERT : Operation.UPDATE,
                 read,
                 (index, value) -> successors.get(index).getOrDefault(value, value));
-        return pass(mirror().filter(it -> rows(it, table) <= MANY_ROWS), table, List.of(part(table, read, rows,
-                (now, columns, row) -> (!moves || deletion.take(now, columns, row)) && renewal.take(now, columns, row))), "its rows are getting a renamed label");
+        return pass(
+                mirror().filter(it -> rows(it, table) <= MANY_ROWS),
+                table,
+                List.of(part(
+                        table,
+                        read,
+                        rows,
+                        (now, columns, row) ->
+                                (!moves || deletion.take(now, columns, row)) && renewal.take(now, columns, row))),
+                "its rows are getting a renamed label");
     }
 
     private static Value text(String text) {
@@ -164,7 +175,11 @@ private final MirrorWriter mirrorWriter;
             return false;
         }
         RowScan.Action insertion = passingOn(into, Operation.INSERT, idsOf(wanted), (_, value) -> value);
-        return pass(mirror(), into, List.of(part(from, idsOf(read), Filter.TRUE, insertion)), "it is being given the rows of " + from.source());
+        return pass(
+                mirror(),
+                into,
+                List.of(part(from, idsOf(read), Filter.TRUE, insertion)),
+                "it is being given the rows of " + from.source());
     }
 
     /**
@@ -174,8 +189,12 @@ private final MirrorWriter mirrorWriter;
      */
     public boolean fitWithin(MirroredTable table, Map<Integer, Integer> limits) {
         List<RowScan.Part> parts = limits.entrySet().stream()
-                .map(limit -> part(table, List.of(limit.getKey()), Filter.TRUE,
-                        (_, columns, row) -> !(columns.getFirst().value(row) instanceof Value.OfBytes(byte[] text) && text.length > limit.getValue())))
+                .map(limit -> part(
+                        table,
+                        List.of(limit.getKey()),
+                        Filter.TRUE,
+                        (_, columns, row) -> !(columns.getFirst().value(row) instanceof Value.OfBytes(byte[] text)
+                                && text.length > limit.getValue())))
                 .toList();
         try (RowScan scan = scan(mirror(), parts).orElse(null)) {
             return scan != null && waits.attempt(table, scan) == RowScan.Outcome.DONE;
@@ -222,14 +241,18 @@ private final MirrorWriter mirrorWriter;
     }
 
     private boolean pass(Optional<Snapshot> mirror, MirroredTable into, List<RowScan.Part> parts, String cause) {
-        return scan(mirror, parts).filter(scan -> waits.finishOrHold(into, scan, cause)).isPresent();
+        return scan(mirror, parts)
+                .filter(scan -> waits.finishOrHold(into, scan, cause))
+                .isPresent();
     }
 
     /** Empty if the mirror lacks a table or a column that it would read. */
     private Optional<RowScan> scan(Optional<Snapshot> mirror, List<RowScan.Part> parts) {
-        return mirror.filter(it -> parts.stream().map(RowScan.Part::request).allMatch(request -> schemaIn(it, request.tableId())
-                        .filter(schema -> idsOf(schema.columns()).containsAll(request.columnIds()))
-                        .isPresent()))
+        return mirror.filter(it -> parts.stream()
+                        .map(RowScan.Part::request)
+                        .allMatch(request -> schemaIn(it, request.tableId())
+                                .filter(schema -> idsOf(schema.columns()).containsAll(request.columnIds()))
+                                .isPresent()))
                 .map(it -> new RowScan(environment, it, parts, () -> {}));
     }
 

@@ -1,13 +1,13 @@
 package io.tidewater.postgres.rows;
 
-import io.tidewater.postgres.schema.SourceTable;
-import java.util.function.BooleanSupplier;
-import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds how long the stream waits for rows of the mirror. A scan that ends in time is part of the commit that needed it.
@@ -15,7 +15,6 @@ import java.util.function.BiFunction;
  */
 public final class StreamWaits {
     private static final Duration NOTABLE_WAIT = Duration.ofSeconds(5);
-    
 
     /** Makes a scan of a held table, from a snapshot that has all its changes so far. */
     public interface LaterScan extends BiFunction<Snapshot, MirroredTable, RowScan> {}
@@ -72,15 +71,18 @@ public final class StreamWaits {
             return true;
         }
         try (scan) {
-            return outcome == RowScan.Outcome.UNFINISHED ? outlast(table, () -> scan.finish(table) == RowScan.Outcome.DONE) : outcome == RowScan.Outcome.DONE;
+            return outcome == RowScan.Outcome.UNFINISHED
+                    ? outlast(table, () -> scan.finish(table) == RowScan.Outcome.DONE)
+                    : outcome == RowScan.Outcome.DONE;
         }
     }
 
     /** Does work that may wait for rows without a bound, as for a table that is not live and so cannot be held. */
- public boolean outlast(MirroredTable table, BooleanSupplier work) {
+    public boolean outlast(MirroredTable table, BooleanSupplier work) {
         waiting = Optional.of(new Wait(table.source(), environment.nanoTime() - waitedNanos));
         try {
-            return work.getAsBoolean();} finally {
+            return work.getAsBoolean();
+        } finally {
             waiting = Optional.empty();
         }
     }
@@ -89,6 +91,9 @@ public final class StreamWaits {
     public Optional<String> problem() {
         return waiting.filter(it -> environment.nanoTime() - it.sinceNanos() > NOTABLE_WAIT.toNanos())
                 .map(it -> "All tables have waited %d s while capture reads rows of %s from the mirror."
-                        .formatted(Duration.ofNanos(environment.nanoTime() - it.sinceNanos()).toSeconds(), it.table()));
+                        .formatted(
+                                Duration.ofNanos(environment.nanoTime() - it.sinceNanos())
+                                        .toSeconds(),
+                                it.table()));
     }
 }

@@ -203,7 +203,8 @@ public final class InPlaceDdl {
         catalog.noteFiles(notice.files());
         for (MirroredTable from : attached) {
             known(notice)
-                    .filter(table -> !catalog.isCopying(table) && (catalog.isHeld(table) || !stored.insert(from, table)))
+                    .filter(table ->
+                            !catalog.isCopying(table) && (catalog.isHeld(table) || !stored.insert(from, table)))
                     .ifPresent(table -> catalog.copyAgain(table, "a partition with rows was attached"));
         }
         known(notice)
@@ -365,7 +366,8 @@ public final class InPlaceDdl {
             emptied(leaves);
             return shares.isPresent();
         }
-        if (catalog.isCopying(table) || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || table.lacks(leaf))) {
+        if (catalog.isCopying(table)
+                || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || table.lacks(leaf))) {
             return false;
         }
         // A partition that came since was empty, or the table would be pending.

@@ -328,7 +328,9 @@ public final class MirrorCatalog {
         open(table, table.unverified());
     }
 
-    public boolean isHeld(MirroredTable table) { return states.is(table.id(), Phase.HELD); }
+    public boolean isHeld(MirroredTable table) {
+        return states.is(table.id(), Phase.HELD);
+    }
 
     /** Closes a table until it is {@linkplain #markCopied marked}. Returns false unless it was live. */
     public boolean hold(MirroredTable table, String cause) {

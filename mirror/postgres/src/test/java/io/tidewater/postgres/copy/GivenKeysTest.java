@@ -2,7 +2,7 @@ package io.tidewater.postgres.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.postgres.disk.LocalStore;
+import io.tidewater.capture.disk.LocalStore;
 import io.tidewater.table.codec.ByteOutput;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

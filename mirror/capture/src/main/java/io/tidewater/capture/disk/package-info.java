@@ -1,2 +1,2 @@
 /** What capture keeps on its own disk. Losing it costs time only. */
-package io.tidewater.postgres.disk;
+package io.tidewater.capture.disk;

@@ -1,4 +1,4 @@
-package io.tidewater.postgres.disk;
+package io.tidewater.capture.disk;
 
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -61,7 +61,9 @@ public final class RecentValues implements AutoCloseable {
     }
 
     /** Whether rows that take so many bytes in the store's files would leave most of the room to others. */
-    public boolean hasRoomFor(long storedBytes) { return storedBytes <= generationBytes; }
+    public boolean hasRoomFor(long storedBytes) {
+        return storedBytes <= generationBytes;
+    }
 
     public Optional<byte[]> get(byte[] key) {
         return generations.stream()

@@ -1,4 +1,4 @@
-package io.tidewater.postgres.disk;
+package io.tidewater.capture.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.tidewater.postgres.disk;
+package io.tidewater.capture.disk;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;

@@ -1,10 +1,9 @@
-package io.tidewater.postgres.copy;
+package io.tidewater.capture.table;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
-import io.tidewater.postgres.disk.Spool;
-import io.tidewater.postgres.rows.PartialUpdate;
+import io.tidewater.capture.disk.Spool;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import java.nio.ByteBuffer;
@@ -14,8 +13,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A queue of changes that must wait for their table's copy, on disk. */
-final class HeldChanges implements AutoCloseable {
+/** A queue of changes that must wait for their table, on disk. */
+public final class HeldChanges implements AutoCloseable {
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + 2;
     private static final int LOOK_AHEAD = 10_000;
 
@@ -23,11 +22,14 @@ final class HeldChanges implements AutoCloseable {
      * @param commit where its commit starts in the log
      * @param isPartial whether the bytes are a {@link PartialUpdate} instead of a row
      */
-    record Change(long commit, int transaction, Operation operation, boolean isPartial, byte[] row) {
-        Change(long commit, int transaction, Operation operation, RowWriter row) {
-            this(commit, transaction, operation, false, row.toArray()); }
+    public record Change(long commit, int transaction, Operation operation, boolean isPartial, byte[] row) {
+        public Change(long commit, int transaction, Operation operation, RowWriter row) {
+            this(commit, transaction, operation, false, row.toArray());
+        }
 
- PartialUpdate update() { return PartialUpdate.fromBytes(row, 0); }
+        public PartialUpdate update() {
+            return PartialUpdate.fromBytes(row, 0);
+        }
     }
 
     private final Supplier<Path> files;
@@ -36,17 +38,17 @@ final class HeldChanges implements AutoCloseable {
     private @Nullable Change head;
     private long size;
 
-    HeldChanges(Supplier<Path> files) {
+    public HeldChanges(Supplier<Path> files) {
         this.files = files;
         this.reading = new Spool(files.get());
         this.writing = new Spool(files.get());
     }
 
-    long size() {
+    public long size() {
         return size;
     }
 
-    void add(Change change) {
+    public void add(Change change) {
         writing.add(
                 ByteBuffer.allocate(HEADER_BYTES + change.row().length)
                         .putLong(change.commit())
@@ -60,7 +62,7 @@ final class HeldChanges implements AutoCloseable {
     }
 
     /** The oldest. There must be one. */
-    Change peek() {
+    public Change peek() {
         if (head == null) {
             if (reading.size() == 0) {
                 reading.close();
@@ -83,7 +85,7 @@ final class HeldChanges implements AutoCloseable {
     }
 
     /** Of some partial updates that follow the change which was just removed. */
-    List<byte[]> formerKeys() {
+    public List<byte[]> formerKeys() {
         return Streams.stream(reading.ahead())
                 .limit(LOOK_AHEAD)
                 .map(HeldChanges::parse)
@@ -92,7 +94,7 @@ final class HeldChanges implements AutoCloseable {
                 .toList();
     }
 
-    Change remove() {
+    public Change remove() {
         Change oldest = peek();
         head = null;
         size--;

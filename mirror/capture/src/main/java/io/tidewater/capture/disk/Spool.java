@@ -1,4 +1,4 @@
-package io.tidewater.postgres.disk;
+package io.tidewater.capture.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;

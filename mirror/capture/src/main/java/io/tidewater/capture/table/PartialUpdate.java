@@ -1,4 +1,4 @@
-package io.tidewater.postgres.rows;
+package io.tidewater.capture.table;
 
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;

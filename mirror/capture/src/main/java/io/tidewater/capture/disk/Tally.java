@@ -1,4 +1,4 @@
-package io.tidewater.postgres.disk;
+package io.tidewater.capture.disk;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;

@@ -1,4 +1,4 @@
-package io.tidewater.postgres.rows;
+package io.tidewater.capture.table;
 
 import io.tidewater.table.row.RowReader;
 import io.tidewater.table.row.RowWriter;
@@ -20,19 +20,19 @@ public final class RowParts {
         return values;
     }
 
-    static byte[] encode(List<@Nullable Value> values) {
+    public static byte[] encode(List<@Nullable Value> values) {
         RowWriter row = new RowWriter().begin(values.size());
         values.forEach(row::add);
         return row.toArray();
     }
 
     /** In the order of the key's columns. */
-    static List<Value> key(TableSchema table, byte[] row, int offset) {
+    public static List<Value> key(TableSchema table, byte[] row, int offset) {
         return keyIfWhole(table, row, offset).orElseThrow();
     }
 
     /** Empty if a part of it is null. */
-    static Optional<List<Value>> keyIfWhole(TableSchema table, byte[] row, int offset) {
+    public static Optional<List<Value>> keyIfWhole(TableSchema table, byte[] row, int offset) {
         List<Integer> ids = table.keyColumnIds();
         Value[] key = new Value[ids.size()];
         RowReader reader = new RowReader().begin(row, offset, table.columns().size());
