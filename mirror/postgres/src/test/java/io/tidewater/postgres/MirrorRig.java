@@ -81,6 +81,7 @@ final class MirrorRig implements AutoCloseable {
         this.postgres = postgres;
         this.database = postgres.createDatabase(databaseOptions);
         this.folder = folder;
+        // A busy machine must not decide whether a table is held.
         this.config = ClusterConfig.generate(
                 TestNodes.onLoopback(Role.CAPTURE, 1, folder),
                 Map.of(
@@ -91,7 +92,7 @@ final class MirrorRig implements AutoCloseable {
                         "source.copy_workers",
                         "2",
                         "source.max_table_wait",
-                        System.getProperty("test.tableWait", "10m")));
+                        "10m"));
         reconnect();
     }
 

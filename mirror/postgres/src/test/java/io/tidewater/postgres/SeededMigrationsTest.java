@@ -1,6 +1,7 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -80,6 +81,14 @@ class SeededMigrationsTest extends OnEachVersion {
                 session.connection.close();
             }
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyTableThatIsServedIsRightWhenEachScanHoldsItsTable(long seed) throws IOException, SQLException {
+        assumeTrue(version == 18, "PostgreSQL plays little part in that.");
+        rig.set("source.max_table_wait", "1ms");
+        everyTableThatIsServedIsRight(seed);
     }
 
     private void migrate() throws IOException, SQLException {
