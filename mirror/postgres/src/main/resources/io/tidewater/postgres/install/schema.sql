@@ -20,7 +20,16 @@ SELECT
   @mirror@.keep (name, '{}')
 FROM
   unnest(
-    ARRAY['settings', 'history', 'probe', 'triggers_as_installed', 'former_notes', 'aliases', 'remembered', 'refusals']
+    ARRAY[
+      'settings',
+      'history',
+      'probe',
+      'triggers_as_installed',
+      'former_notes',
+      'aliases',
+      'remembered',
+      'refusals'
+    ]
   ) name
 WHERE
   to_regproc('@mirror@.' || name) IS NULL;
