@@ -618,6 +618,7 @@ class HistoryTest {
         rig.sql(migration);
         rig.stopCapture();
         rig.set("source.tables", "bag,keys,later");
+        rig.set("source.allow_tables", "later");
         rig.set("source.exclude_tables", "keys");
         rig.set("source.exclude_columns", "bag.ssn");
         rig.startCapture();
