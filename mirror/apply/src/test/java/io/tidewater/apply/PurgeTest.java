@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.tidewater.apply.work.Limits;
-import io.tidewater.log.Pin;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.metalog.Metalog;
@@ -129,26 +128,17 @@ class PurgeTest {
     }
 
     @Test
-    @KnownBug(value = "A lost query node's pins keep log entries with deleted values", failsWith = "metalog/")
+    
     void deletedValuesLeaveTheEntriesThatALostQueryNodePinned() {
         assertThat(inBucket(deleteUnderAPin()).values()).isEmpty();
     }
 
-    @Test
-    void deletedValuesLeaveOnceALostQueryNodesPinsAreDeleted() {
-        Set<String> values = deleteUnderAPin();
-
-        mirror.objects.list("pins/metalog/lost/", "", 10).forEach(pin -> mirror.objects.delete(pin.key()));
-        change(neighbour, Operation.INSERT, 1);
-        pass(Duration.ofMinutes(10));
-
-        assertThat(inBucket(values).values()).isEmpty();
-    }
+    
 
     private Set<String> deleteUnderAPin() {
-        Metalog.chain(mirror.objects, mirror.clock, Batches.MIRROR)
-                .pin(new Pin.Holder("lost/lock", 4))
-                .moveTo(mirror.batches.lastSlot().next());
+        // As releases up to 0.4.0 left it.
+long next = mirror.batches.lastSlot().next().value();
+mirror.objects.create("pins/metalog/lost/lock/%020d-%020d".formatted(next, next + 3), new byte[0]);
         change(small, Operation.INSERT, 1);
         change(small, Operation.DELETE, 1);
         pass(WITHIN);

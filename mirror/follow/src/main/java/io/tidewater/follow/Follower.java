@@ -47,8 +47,8 @@ final class Follower {
             new Patience(Duration.ofMillis(200), Duration.ofSeconds(5), Cancellation.NONE);
     private static final Duration MAX_WARMING = Duration.ofSeconds(5);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(3);
-    private static final Duration PINS_PERIOD = Duration.ofSeconds(1);
-    private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMinutes(10);
+    /** How long the metalog may seem to stand still before the floor is asked whether it does. */
+private static final Duration IDLE_CONFIRMATION = Duration.ofSeconds(1);
     /** A store that works gives the metalog an entry more often than this. */
     private static final Duration SILENCE = Duration.ofSeconds(5);
 
@@ -245,9 +245,7 @@ final class Follower {
         Loaded old = loaded;
         if (old != null && old.timeline.lostBecause().isEmpty()) {
             if (isDue(old.timeline, Database.LIVE, period)) {
-                check(old.timeline, Database.LIVE, UNHURRIED);
-            }
-            return;
+                poll(old.timeline); } return;
         }
         if (old != null) {
             LOG.warn(
@@ -274,7 +272,13 @@ final class Follower {
         loaded = new Loaded(timeline, new Preparation(timeline), keepDiskCache);
     }
 
-    /** The descriptions of batches have no share of the heap to themselves, so the cache gives up what they take. */
+    /** Most polls find nothing, and then there is nothing to confirm. No read rests on them. */
+private void poll(Timeline timeline) {
+HeadCheck check = timeline.headCheck(Database.LIVE);
+Finding finding = check.locate(UNHURRIED);
+if (check.hasUnconfirmed() || check.sinceConfirmed().compareTo(IDLE_CONFIRMATION) >= 0) { confirm(timeline, Database.LIVE, finding, UNHURRIED); } }
+
+/** The descriptions of batches have no share of the heap to themselves, so the cache gives up what they take. */
     private void makeRoomForBatches() {
         long now = timeline().map(it -> it.history().heapBytes()).orElse(0L);
         storage.memory().lend(now - batchBytes);
@@ -316,36 +320,7 @@ final class Follower {
         }
     }
 
-    /**
-     * Returns how long to wait before the next round. Without pins reads are as right and take one request more, so
-     * failing here is not among the node's problems.
-     */
-    Duration keepPinned() {
-        try {
-            current()
-                    .ifPresent(now -> Stream.of(Database.values())
-                            .forEach(
-                                    database -> now.timeline.headCheck(database).keepPinned(UNHURRIED)));
-        } catch (StoreException | NoAnswerException e) {
-            if (e instanceof StoreException refusal && refusal.permanent()) {
-                LOG.info("Reads take twice as long while this node may not write under pins/. {}", e.getMessage());
-                return PAUSE_AFTER_REFUSAL;
-            }
-        }
-        return PINS_PERIOD;
-    }
-
-    /** A node that comes back on another disk, or after a reboot, could not take its pins over. */
-    void unpin() {
-        Loaded last = loaded;
-        try {
-            if (last != null) {
-                Stream.of(Database.values()).map(last.timeline::headCheck).forEach(HeadCheck::unpin);
-            }
-        } catch (StoreException e) {
-            LOG.info("This node's pins stay in the store. {}", e.getMessage());
-        }
-    }
+    
 
     /** For a node that stops. While it runs, {@link #followVersions} does this every few seconds. */
     void keepDiskCache() {
@@ -406,9 +381,10 @@ final class Follower {
     }
 
     private Optional<MirrorSnapshot> check(Timeline timeline, Database database, Patience patience) {
-        HeadCheck check = timeline.headCheck(database);
-        Finding finding = check.locate(patience);
-        MirrorSnapshot snapshot = timeline.snapshot(database);
+        return confirm(timeline, database, timeline.headCheck(database).locate(patience), patience); }
+
+private Optional<MirrorSnapshot> confirm(Timeline timeline, Database database, Finding finding, Patience patience) {
+HeadCheck check = timeline.headCheck(database); MirrorSnapshot snapshot = timeline.snapshot(database);
         if (!check.confirm(check.startConfirming(finding, patience), patience)) {
             return Optional.empty();
         }

@@ -3,7 +3,6 @@ package io.tidewater.follow;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.Settings;
-import io.tidewater.log.Pin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param cacheDirectory without one, the disk cache is held in memory too
  * @param retention how long replaced files stay in the store
  * @param checkInterval between the requests of a head check that reads are waiting for
- * @param pinHolder without one, nothing is written to the store
+ 
  */
 public record FollowerOptions(
         long memoryBytes,
@@ -27,10 +26,8 @@ public record FollowerOptions(
         long batchBytes,
         @Nullable Path cacheDirectory,
         Duration retention,
-        Duration checkInterval,
-        Optional<Pin.Holder> pinHolder) {
-    /** Half a minute of a busy metalog. */
-    private static final int PINNED_SLOTS = 128;
+        Duration checkInterval) {
+    
 
     private static final double SHARE_OF_HEAP = 0.4;
     private static final double BATCHES_SHARE_OF_HEAP = 0.15;
@@ -38,18 +35,14 @@ public record FollowerOptions(
     /** Small caches and no disk, for tools, tests and the simulation. */
     public static FollowerOptions inMemory(long cacheBytes, Duration retention) {
         return new FollowerOptions(
-                cacheBytes, cacheBytes, Long.MAX_VALUE, null, retention, Duration.ofMillis(10), Optional.empty());
+                cacheBytes, cacheBytes, Long.MAX_VALUE, null, retention, Duration.ofMillis(10));
     }
 
-    public FollowerOptions pinning(Pin.Holder holder) {
-        return new FollowerOptions(
-                memoryBytes, diskBytes, batchBytes, cacheDirectory, retention, checkInterval, Optional.of(holder));
-    }
+    
 
     static FollowerOptions of(NodeContext context) {
         Path cache = context.self().dataDir().resolve("cache");
-        // A second node may be running under this name, but not with this lock.
-        String holder = context.self().name() + "/" + NodeFolder.claim(context.self());
+        
         return new FollowerOptions(
                 context.get(Settings.QUERY_MEMORY_CACHE)
                         .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),
@@ -57,8 +50,7 @@ public record FollowerOptions(
                 (long) (Runtime.getRuntime().maxMemory() * BATCHES_SHARE_OF_HEAP),
                 cache,
                 context.get(Settings.TABLES_RETENTION),
-                context.get(Settings.QUERY_HEAD_CHECK_INTERVAL),
-                Optional.of(new Pin.Holder(holder, PINNED_SLOTS)));
+                context.get(Settings.QUERY_HEAD_CHECK_INTERVAL));
     }
 
     /** Two thirds of the room, shared with the machine's other nodes. What an earlier run left in the cache is room too. */

@@ -5,7 +5,6 @@ import io.tidewater.follow.ProvenAges.Moment;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.log.LogSlot;
-import io.tidewater.log.Pin;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link #locate}: a request sent after the reader arrived finds a slot absent, and all slots before it have been
  *       read.
  *   <li>{@link #confirm}: a request sent after that finds the floor at or below those slots, so cleanup had not deleted
- *       them. This step is left out while the node's {@link Pin} covers them, as it does unless the node falls behind.
+ *       them. 
  * </ol>
  *
  * <p>While anyone waits for a step, a new request for it goes out at every interval, and the first answer to a request
@@ -47,21 +46,17 @@ final class HeadCheck {
     private static final long MAX_ENTRY_GAP_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
-    /**
-     * So long after it was last shown to be at the head, a node reads the floor in any case. Someone may have taken it
-     * for dead and deleted its pins, or cleanup may be of a release that knows none.
-     */
-    private static final Duration MAX_SILENCE_FOR_PIN = Duration.ofSeconds(5);
+    
 
     /**
      * What a reader has learnt and must have confirmed.
      *
      * @param learntAt the event after which the floor must be read
      * @param lowestSlot the floor must not be above this
-     * @param asked before the request was sent that found the head
-     * @param pinned whether the floor does not matter
+     
+     
      */
-    record Finding(long learntAt, long lowestSlot, Moment asked, boolean pinned) {}
+    record Finding(long learntAt, long lowestSlot) {}
 
     /** How one caller waits. */
     record Patience(Duration interval, Duration limit, Cancellation cancellation) {}
@@ -90,7 +85,7 @@ final class HeadCheck {
         }
     }
 
-    private record Absence(long sentAt, Moment asked) {}
+    
 
     /** Callers whose waits would be the same. */
     private record Party(Step step, long since, Duration interval, Duration limit) {}
@@ -117,7 +112,7 @@ final class HeadCheck {
     }
 
     private final Chain chain;
-    private final Optional<Pin> pin;
+    
     private final Environment environment;
     private final Listener follower;
     private final Step slots = new Step();
@@ -128,7 +123,7 @@ final class HeadCheck {
     private final NavigableMap<Long, Entry> early = new TreeMap<>();
 
     /** For slots beyond the next, when the latest request that found them absent was sent. */
-    private final NavigableMap<Long, Absence> absentAhead = new TreeMap<>();
+    private final NavigableMap<Long, Long> absentAhead = new TreeMap<>();
 
     private long events;
     private long lastArrival;
@@ -144,8 +139,7 @@ final class HeadCheck {
 
     private Finding located;
 
-    /** The latest finding that held. Its age counts from its request, since the reply may have waited out a pause. */
-    private @Nullable Finding proven;
+    
 
     /** The floor has been read after everything learnt before this event. */
     private long floorReadFrom;
@@ -160,11 +154,11 @@ final class HeadCheck {
     HeadCheck(
             Chain chain,
             Optional<Entry> start,
-            Optional<Pin.Holder> holder,
+            
             Environment environment,
             Listener follower) {
         this.chain = chain;
-        pin = holder.map(chain::pin);
+        
         this.environment = environment;
         this.follower = follower;
         parties = new SharedWaits<>(environment);
@@ -172,7 +166,7 @@ final class HeadCheck {
         confirmedSlot = headSlot();
         confirmedNanos = environment.nanoTime();
         headLearntNanos = confirmedNanos;
-        located = new Finding(0, 0, Moment.now(environment), false);
+        located = new Finding(0, 0);
     }
 
     /** Returns once the follower has every entry that existed when this call began, or the trail is lost. */
@@ -195,11 +189,7 @@ final class HeadCheck {
         List<Runnable> requests = List.of();
         synchronized (this) {
             widened = new Finding(
-                    Math.max(finding.learntAt, headLearntAt), finding.lowestSlot, finding.asked, isPinned(finding));
-            if (widened.pinned) {
-                noteConfirmed(headSlot());
-                noteProven(widened);
-            } else if (floors.lastSentAt < widened.learntAt
+                    Math.max(finding.learntAt, headLearntAt), finding.lowestSlot); if (floors.lastSentAt < widened.learntAt
                     && floors.nanosUntilDue(environment.nanoTime(), patience.interval.dividedBy(2)) <= 0) {
                 requests = floorRequest();
             }
@@ -210,16 +200,8 @@ final class HeadCheck {
 
     /** Whether the finding holds. If not, cleanup has overtaken the reader. */
     boolean confirm(Finding finding, Patience patience) {
-        if (!finding.pinned) {
-            await(floors, finding.learntAt, () -> floorReadFrom > finding.learntAt, this::floorRequest, patience);
-        }
-        synchronized (this) {
-            boolean holds = lostBecause == null && (finding.pinned || floor <= finding.lowestSlot);
-            if (holds) {
-                noteProven(finding);
-            }
-            return holds;
-        }
+        await(floors, finding.learntAt, () -> floorReadFrom > finding.learntAt, this::floorRequest, patience);
+synchronized (this) { return lostBecause == null && floor <= finding.lowestSlot; }
     }
 
     /** Follows entries that a peer has confirmed, up to the first gap. Each vouches for those before it, which it names. */
@@ -239,18 +221,8 @@ final class HeadCheck {
         }
     }
 
-    /** Moves the pin ahead of the head, if that is due. It blocks, and is for one thread at a time. */
-    void keepPinned(Patience patience) {
-        if (pin.filter(held -> held.isDue(confirmedSlot().next())).isPresent()
-                && confirm(startConfirming(locate(patience), patience), patience)) {
-            pin.orElseThrow().moveTo(confirmedSlot().next());
-        }
-    }
-
-    /** For the thread that moves the pin, or once that has ended. */
-    void unpin() {
-        pin.ifPresent(held -> held.release(confirmedSlot().next()));
-    }
+    /** Whether the follower has entries that may not be genuine. */
+synchronized boolean hasUnconfirmed() { return headSlot() > confirmedSlot; }
 
     /** The entries up to this slot are genuine. */
     synchronized LogSlot confirmedSlot() {
@@ -360,19 +332,7 @@ final class HeadCheck {
         }));
     }
 
-    private boolean isPinned(Finding finding) {
-        return lostBecause == null
-                && proven != null
-                && proven.asked.until(Moment.now(environment)).compareTo(MAX_SILENCE_FOR_PIN) < 0
-                && pin.filter(held -> held.covers(new LogSlot(finding.lowestSlot), new LogSlot(headSlot() + 1)))
-                        .isPresent();
-    }
-
-    private void noteProven(Finding finding) {
-        if (proven == null || finding.asked.nanos() - proven.asked.nanos() >= 0) {
-            proven = finding;
-        }
-    }
+    
 
     private void noteConfirmed(long slot) {
         confirmedSlot = Math.max(confirmedSlot, slot);
@@ -416,7 +376,7 @@ final class HeadCheck {
     private void notePeek(long slot, Optional<Entry> entry, long sentAt, Moment asked) {
         if (entry.isEmpty()) {
             follower.foundAbsent(slot, asked);
-            absentAhead.merge(slot, new Absence(sentAt, asked), (old, now) -> now.sentAt > old.sentAt ? now : old);
+            absentAhead.merge(slot, sentAt, Math::max);
         } else if (slot > headSlot()) {
             early.put(slot, entry.get());
         }
@@ -426,11 +386,11 @@ final class HeadCheck {
         }
         while (!absentAhead.isEmpty() && absentAhead.firstKey() <= headSlot() + 1) {
             var absence = absentAhead.pollFirstEntry();
-            if (absence.getValue().sentAt > locatedBefore) {
+            if (absence.getValue() > locatedBefore) {
                 foundInARow = 0;
-                locatedBefore = absence.getValue().sentAt;
+                locatedBefore = absence.getValue();
                 located = new Finding(
-                        ++events, Math.min(absence.getKey(), confirmedSlot + 1), absence.getValue().asked, false);
+                        ++events, Math.min(absence.getKey(), confirmedSlot + 1));
             }
         }
     }

@@ -76,9 +76,9 @@ final class Timeline {
                 applied,
                 tails.get(Database.APPLIED.ordinal()),
                 snapshot -> onGenuine.accept(Database.APPLIED, snapshot));
-        metalog = new HeadCheck(metalogChain, history.head(), options.pinHolder(), environment, new MetalogListener());
+        metalog = new HeadCheck(metalogChain, history.head(),  environment, new MetalogListener());
         versions = new HeadCheck(
-                reader.chain(), reader.lastEntry(), options.pinHolder(), environment, new VersionListener());
+                reader.chain(), reader.lastEntry(),  environment, new VersionListener());
     }
 
     TableCaches caches() {

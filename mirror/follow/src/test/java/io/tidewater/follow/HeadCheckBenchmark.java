@@ -5,7 +5,6 @@ import io.tidewater.follow.HeadCheck.Patience;
 import io.tidewater.log.Chain;
 import io.tidewater.log.ChainWriter;
 import io.tidewater.log.Epoch;
-import io.tidewater.log.Pin;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.FaultyStore;
@@ -48,7 +47,7 @@ final class HeadCheckBenchmark {
         var check = new HeadCheck(
                 new Chain(slowed(store, requests), ENVIRONMENT, "log", mirror),
                 Optional.of(writer.last()),
-                Optional.of(new Pin.Holder("reader", 128)),
+                
                 ENVIRONMENT,
                 _ -> {});
         var done = new AtomicBoolean();
@@ -59,13 +58,7 @@ final class HeadCheckBenchmark {
             }
         });
         var patience = new Patience(interval, Duration.ofSeconds(5), Cancellation.NONE);
-        check.keepPinned(patience);
-        ENVIRONMENT.io().execute(() -> {
-            while (!done.get()) {
-                check.keepPinned(patience);
-                sleepMillis(1000);
-            }
-        });
+        
         List<CompletableFuture<Double>> reads = new ArrayList<>();
         for (int i = 0; i < rate * SECONDS; i++) {
             double due = ENVIRONMENT.random().nextDouble(SECONDS * 1e3);

@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import io.tidewater.objects.ObjectInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +15,6 @@ import io.tidewater.base.Position;
 import io.tidewater.base.Role;
 import io.tidewater.log.Entry;
 import io.tidewater.log.Epoch;
-import io.tidewater.log.Pin;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ReadException.Reason;
@@ -165,88 +165,34 @@ class MirrorFollowerTest {
     }
 
     @Test
-    void aPinnedNodeProvesItsPositionWithoutTheFloor() {
-        MirrorFollower pinned = pinned(8);
-        overtakeByCleanup();
-        store.follow((_, key) -> key.startsWith("floors/") ? Fault.REFUSED : Fault.NONE);
+    void aDeletedSlotIsNotTakenForTheHeadThoughNoTimeHasPassed() {
+overtakeByCleanup();
 
-        assertThat(Scans.read(pinned, Database.LIVE).position().value()).isEqualTo(written.position());
-        assertThat(pinned.begin(Database.APPLIED, ReadOptions.DEFAULT).confirm())
-                .isTrue();
-    }
+assertThat(node.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
+node.step();
+assertThat(Scans.read(node, Database.LIVE).position().value()).isEqualTo(written.position()); }
 
-    @Test
-    void aDeletedSlotJustPastThePinIsNotTakenForTheHead() {
-        MirrorFollower pinned = pinned(1);
-        overtakeByCleanup();
+@Test
+void aNodeThatOnlyPollsNoticesWithinASecondThatCleanupHasOvertakenIt() {
+overtakeByCleanup();
+environment.sleep(Duration.ofSeconds(1));
 
-        assertThat(pinned.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
-        pinned.step();
-        assertThat(Scans.read(pinned, Database.LIVE).position().value()).isEqualTo(written.position());
-    }
+node.step(); node.step();
 
-    @Test
-    void aNodeThatWasSilentDoesNotTrustAPinThatItsTwinHasMoved() {
-        MirrorFollower silent = pinned(8);
-        publish("insert", 10, 11, 10);
-        pinned(8);
-        overtakeByCleanup();
-        environment.sleep(Duration.ofSeconds(6));
+assertThat(node.latest(Database.LIVE).orElseThrow().position().value()).isEqualTo(written.position()); }
 
-        assertThat(silent.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
-    }
+@Test
+void aNodeLeavesNothingInTheStoreThatCouldHoldUpCleanup() {
+publish("insert", 10, 11, 10);
+List<String> keys = written.store.list("", "", 1000).stream().map(ObjectInfo::key).toList();
 
-    /** No time passes, as for a machine that is suspended with its clocks. */
-    @Test
-    void twoNodesOfOneNameDoNotEndEachOthersPins(@TempDir Path directory) {
-        MirrorFollower suspended = named("query", directory.resolve("one"));
-        publish("insert", 10, 11, 10);
-        named("query", directory.resolve("other"));
-        overtakeByCleanup();
+assertThat(Scans.read(started(), Database.LIVE).position().value()).isEqualTo(written.position());
 
-        assertThat(Scans.read(suspended, Database.LIVE).position().value()).isEqualTo(written.position());
-    }
+assertThat(written.store.list("", "", 1000)).extracting(ObjectInfo::key).isEqualTo(keys); }
 
-    @Test
-    void aNodeThatStopsLeavesNoPins() {
-        MirrorFollower stopping = pinned(8);
-        publish("insert", 10, 11, 10);
-        stopping.step();
-        assertThat(written.store.list("pins/metalog/", "", 10)).isNotEmpty();
-        stopping.close();
-        assertThat(written.store.list("pins/metalog/", "", 10)).isEmpty();
-    }
-
-    @Test
-    void aReplyThatWaitedOutAPauseDoesNotRestoreTrustInAPin() {
-        MirrorFollower paused = pinned(8);
-        environment.sleep(Duration.ofSeconds(6));
-        var once = new AtomicBoolean();
-        store.follow(new FaultyStore.Script() {
-            @Override
-            public Fault before(Verb verb, String key) {
-                return Fault.NONE;
-            }
-
-            @Override
-            public void after(Verb verb, String key) {
-                if (key.startsWith("floors/metalog/") && !once.getAndSet(true)) {
-                    // As cleanup does if it is of a release that knows no pins.
-                    written.store.list("pins/", "", 10).forEach(pin -> written.store.delete(pin.key()));
-                    overtakeByCleanup();
-                    environment.sleep(RETENTION.dividedBy(3));
-                }
-            }
-        });
-        assertThat(paused.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isTrue();
-
-        assertThat(paused.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
-    }
-
-    @Test
-    void aNodeThatMayNotWriteServesAllTheSame() {
+@Test void aNodeThatMayNotWriteServesAllTheSame() {
         store.follow((verb, _) -> verb == Verb.CREATE ? Fault.REFUSED : Fault.NONE);
-        MirrorFollower reader = pinned(8);
+        MirrorFollower reader = started();
         publish("insert", 10, 11, 10);
 
         assertThat(reader.report().problems()).isEmpty();
@@ -332,7 +278,7 @@ class MirrorFollowerTest {
                 store,
                 written.id,
                 new FollowerOptions(
-                        1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10), Optional.empty()));
+                        1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10)));
         small.step();
         for (int key = 1; key <= 300; key++) {
             publish("insert", key, key + 1, 10);
@@ -462,7 +408,7 @@ class MirrorFollowerTest {
         }
         written.publish(0);
         var options = new FollowerOptions(
-                100_000, 1 << 26, Long.MAX_VALUE, directory, RETENTION, Duration.ofMillis(10), Optional.empty());
+                100_000, 1 << 26, Long.MAX_VALUE, directory, RETENTION, Duration.ofMillis(10));
         var onDisk = new MirrorFollower(environment, store, written.id, options);
         onDisk.step();
         List<List<Value>> rows = Scans.rows(Scans.read(onDisk, Database.LIVE), ALL);
@@ -635,11 +581,11 @@ class MirrorFollowerTest {
             }
         });
         var options = new FollowerOptions(
-                1 << 24, 1 << 24, Long.MAX_VALUE, null, RETENTION, Duration.ofMillis(1), Optional.empty());
+                1 << 24, 1 << 24, Long.MAX_VALUE, null, RETENTION, Duration.ofMillis(1));
         long last = written.position() + 150;
         var finished = new AtomicLong();
         try (var first = new MirrorFollower(
-                                Environment.SYSTEM, store, written.id, options.pinning(new Pin.Holder("first", 1000)))
+                                Environment.SYSTEM, store, written.id, options)
                         .startThreads();
                 var second = new MirrorFollower(Environment.SYSTEM, store, written.id, options).startThreads()) {
             List<CompletableFuture<Void>> readers = new ArrayList<>();
@@ -672,22 +618,7 @@ class MirrorFollowerTest {
         LockSupport.parkNanos(Environment.SYSTEM.random().nextLong(3_000_000));
     }
 
-    private MirrorFollower named(String name, Path folder) {
-        var self = new NodeSpec(name, Role.QUERY, "localhost", 5432, folder);
-        var context = new NodeContext(ClusterConfig.generate(List.of(self), Map.of()), self, false, environment);
-        return pinned(FollowerOptions.of(context).pinHolder().orElseThrow());
-    }
-
-    private MirrorFollower pinned(int slots) {
-        return pinned(new Pin.Holder("query", slots));
-    }
-
-    private MirrorFollower pinned(Pin.Holder holder) {
-        var follower = new MirrorFollower(
-                environment,
-                store,
-                written.id,
-                FollowerOptions.inMemory(1 << 26, RETENTION).pinning(holder));
+    private MirrorFollower started() { var follower = new MirrorFollower(environment, store, written.id, FollowerOptions.inMemory(1 << 26, RETENTION));
         follower.step();
         return follower;
     }

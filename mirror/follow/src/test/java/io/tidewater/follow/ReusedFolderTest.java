@@ -65,7 +65,7 @@ class ReusedFolderTest {
     /** One life of a node on the folder. */
     private <T> T run(WrittenMirror written, Function<MirrorFollower, T> work) {
         var options = new FollowerOptions(
-                1 << 26, 1 << 26, Long.MAX_VALUE, folder, Duration.ofDays(1), Duration.ofMillis(10), Optional.empty());
+                1 << 26, 1 << 26, Long.MAX_VALUE, folder, Duration.ofDays(1), Duration.ofMillis(10));
         try (var node = new MirrorFollower(environment, written.store, written.id, options)) {
             node.step();
             return work.apply(node);

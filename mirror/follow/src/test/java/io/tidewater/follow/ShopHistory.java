@@ -222,8 +222,7 @@ public final class ShopHistory {
                         Long.MAX_VALUE,
                         null,
                         Duration.ofDays(1),
-                        Duration.ofNanos(100_000),
-                        Optional.empty()));
+                        Duration.ofNanos(100_000)));
         follower.step();
         return follower;
     }

@@ -20,8 +20,7 @@ import java.util.stream.LongStream;
  * A log of numbered objects, each created only if absent. Any thread may use it.
  *
  * <p>Cleanup deletes old slots, after which a stale writer can create one again. So whatever is learnt about a slot,
- * present or absent, counts only once a <em>later</em> look at the floor shows that the slot is not below it, or
- * if a {@link Pin} covers it.
+ * present or absent, counts only once a <em>later</em> look at the floor shows that the slot is not below it.
  */
 public final class Chain {
     private static final int PAGE = 1000;
@@ -32,7 +31,8 @@ public final class Chain {
     private final String name;
     private final UUID mirror;
     private final Floor floor;
-    private final Pins pins;
+    /** Up to format 3, readers left these to keep slots from cleanup. */
+private final Listing pins;
     private final Listing slots;
 
     public Chain(ObjectStore store, Environment environment, String name, UUID mirror) {
@@ -41,7 +41,7 @@ public final class Chain {
         this.name = name;
         this.mirror = mirror;
         this.floor = new Floor(store, environment, name);
-        this.pins = new Pins(store, environment, name);
+        this.pins = new Listing(environment, store, "pins/" + name + "/", ".+/\\d{20}-\\d{20}");
         this.slots = new Listing(environment, store, name + "/", "\\d{20}");
     }
 
@@ -184,16 +184,15 @@ public final class Chain {
         floor.raise(slot.value());
     }
 
-    /** Deletes the slots below the floor that no reader has pinned, re-created ones included, and returns how many. */
+    /** Deletes the slots below the floor, re-created ones included, and returns how many. */
     public int deleteBelowFloor() {
-        // In this order: see Pin.
+        
         long oldest = floor().value();
-        Pins.Survey survey = pins.survey();
-        delete(survey.outdated());
+        delete(pins.all());
         int deleted = 0;
         for (List<Long> page = slotsAfter(0); ; page = slotsAfter(page.getLast())) {
             List<String> doomed = page.stream()
-                    .filter(slot -> slot < oldest && !survey.spared().contains(slot))
+                    .filter(slot -> slot < oldest )
                     .map(this::key)
                     .toList();
             delete(doomed);
@@ -204,10 +203,7 @@ public final class Chain {
         }
     }
 
-    /** It holds nothing until it is moved. */
-    public Pin pin(Pin.Holder holder) {
-        return new Pin(pins, floor, holder);
-    }
+    
 
     /** Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again. */
     boolean create(Entry entry) {

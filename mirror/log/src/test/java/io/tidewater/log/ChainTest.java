@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ChainTest {
     private static final byte[] PAYLOAD = {7};
-    private static final Pin.Holder READER = new Pin.Holder("reader", 4);
+    
     private final Environment environment = new SeededEnvironment(1);
     private final UUID mirror = environment.newId();
     private final MemoryStore store = new MemoryStore();
@@ -57,14 +57,11 @@ class ChainTest {
             List.of("", ".keep", "x_$folder$").forEach(name -> store.create(folder + name, new byte[0]));
         }
         append(takeOver(healthy, 1), 1500);
-        Pin pin = troubled.pin(READER);
-        pin.moveTo(new LogSlot(2));
         cleanBelow(10);
 
         assertThat(troubled.floor().value()).isEqualTo(10);
         assertThat(troubled.head().orElseThrow().slot().value()).isEqualTo(1501);
-        assertThat(troubled.peek(new LogSlot(2))).isPresent();
-    }
+        assertThat(store.keys()).filteredOn(key -> key.endsWith(".keep")).hasSize(4); }
 
     /** The second case is a restore that one more entry overtook. */
     @ParameterizedTest
@@ -143,106 +140,14 @@ class ChainTest {
     }
 
     @Test
-    void cleanupSparesOnlyTheLatestPinOfEachReader() {
-        ChainWriter writer = takeOver(healthy, 1);
-        Pin pin = troubled.pin(READER);
-        pin.moveTo(new LogSlot(2));
-        append(writer, 3);
-        pin.moveTo(new LogSlot(5));
-        troubled.pin(new Pin.Holder("reader-2", 1)).moveTo(new LogSlot(3));
-        append(writer, 2500);
-        cleanBelow(2400);
+    void cleanupEndsThePinsOfEarlierReleases() {
+store.create("pins/log/reader/lock/%s-%s".formatted(Chain.padded(2), Chain.padded(129)), new byte[0]);
+append(takeOver(healthy, 1), 9);
 
-        assertThat(LongStream.range(1, 2400)
-                        .filter(slot -> healthy.peek(new LogSlot(slot)).isPresent()))
-                .containsExactly(3L, 5L, 6L, 7L, 8L);
-        assertThat(store.keys()).filteredOn(key -> key.startsWith("pins/")).hasSize(2);
-        assertThat(List.of(
-                        pin.covers(new LogSlot(5), new LogSlot(8)),
-                        pin.covers(new LogSlot(4), new LogSlot(8)),
-                        pin.covers(new LogSlot(5), new LogSlot(9))))
-                .containsExactly(true, false, false);
-    }
+cleanBelow(8);
 
-    @Test
-    void aReleasedPinCoversNothingAndLeavesThoseOfOthers() {
-        Pin pin = healthy.pin(new Pin.Holder("reader/a", 4));
-        pin.moveTo(new LogSlot(1));
-        pin.moveTo(new LogSlot(2));
-        healthy.pin(new Pin.Holder("reader/ab", 4)).moveTo(new LogSlot(1));
-        pin.release(new LogSlot(3));
-
-        assertThat(pin.covers(new LogSlot(2), new LogSlot(2))).isFalse();
-        assertThat(store.keys())
-                .filteredOn(key -> key.startsWith("pins/"))
-                .singleElement()
-                .asString()
-                .contains("/ab/");
-    }
-
-    @Test
-    void aReleaseThatLandsLateSparesThePinOfTheNextProcess() {
-        ChainWriter writer = takeOver(healthy, 1);
-        Pin stopping = troubled.pin(READER);
-        stopping.moveTo(new LogSlot(2));
-        Pin next = healthy.pin(READER);
-        faulty.once(Verb.LIST, "pins/", () -> next.moveTo(new LogSlot(2)), Fault.NONE);
-        stopping.release(new LogSlot(2));
-        append(writer, 4);
-        cleanBelow(4);
-
-        assertThat(next.covers(new LogSlot(2), new LogSlot(3))).isTrue();
-        assertThat(healthy.peek(new LogSlot(2))).isPresent();
-    }
-
-    @Test
-    void aPinThatLandsAfterCleanupHasListedCoversNothing() {
-        ChainWriter writer = takeOver(healthy, 1);
-        faulty.once(
-                Verb.CREATE,
-                "pins/",
-                () -> {
-                    append(writer, 4);
-                    cleanBelow(4);
-                },
-                Fault.NONE);
-        Pin pin = troubled.pin(READER);
-        pin.moveTo(new LogSlot(2));
-        assertThat(pin.covers(new LogSlot(2), new LogSlot(2))).isFalse();
-    }
-
-    @Test
-    void cleanupThatStallsBeforeReadingTheFloorSeesAPinMadeMeanwhile() {
-        ChainWriter writer = takeOver(healthy, 1);
-        Pin pin = healthy.pin(READER);
-        faulty.once(
-                Verb.GET,
-                "floors/",
-                () -> {
-                    pin.moveTo(new LogSlot(2));
-                    append(writer, 4);
-                    healthy.raiseFloor(new LogSlot(4));
-                },
-                Fault.NONE);
-        assertThat(troubled.deleteBelowFloor()).isEqualTo(1);
-        assertThat(pin.covers(new LogSlot(2), new LogSlot(3))).isTrue();
-        assertThat(healthy.peek(new LogSlot(2))).isPresent();
-    }
-
-    @Test
-    void anOldPinIsGivenUpBeforeItsSuccessorCanLand() {
-        ChainWriter writer = takeOver(healthy, 1);
-        Pin pin = troubled.pin(READER);
-        pin.moveTo(new LogSlot(2));
-        append(writer, 2);
-        faulty.follow((verb, _) -> verb == Verb.CREATE ? Fault.LATE : Fault.NONE);
-        assertThatThrownBy(() -> pin.moveTo(new LogSlot(4))).isInstanceOf(StoreException.class);
-        assertThat(List.of(
-                        pin.covers(new LogSlot(3), new LogSlot(3)),
-                        pin.covers(new LogSlot(4), new LogSlot(5)),
-                        pin.covers(new LogSlot(6), new LogSlot(6))))
-                .containsExactly(false, true, false);
-    }
+assertThat(healthy.peek(new LogSlot(2))).isEmpty();
+assertThat(store.keys()).noneMatch(key -> key.startsWith("pins/")); }
 
     @Test
     void theFloorNeverFalls() {

@@ -4,7 +4,6 @@ import io.tidewater.apply.ApplyOptions;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.capture.CaptureOptions;
 import io.tidewater.follow.FollowerOptions;
-import io.tidewater.log.Pin;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -14,7 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param threaded whether tasks that the nodes hand to executors run as actors of their own
  * @param meanGap between the faults that strike whole processes
- * @param pinnedSlots by each query node. With none it stands for one that may not write.
+ 
  * @param seatShare of the query processes that want to be members. With none, all reads go by the store's head.
  */
 record RunPlan(
@@ -29,7 +28,7 @@ record RunPlan(
         double stallShare,
         Duration meanGap,
         Duration traffic,
-        int pinnedSlots,
+        
         int queryNodes,
         double seatShare) {
     static final UUID MIRROR = new UUID(1, 1);
@@ -68,7 +67,7 @@ record RunPlan(
                 pick(random, 0, 2, 10) / 1000.0,
                 Duration.ofSeconds(pick(random, 2, 4, 12)),
                 Duration.ofSeconds(pick(random, 5, 5, 10, 25)),
-                pick(random, 0, 0, 3, 12),
+                
                 pick(random, 1, 2, 2, 2, 3, 4),
                 pick(random, 0, 50, 100, 100, 100, 100) / 100.0);
     }
@@ -78,9 +77,7 @@ record RunPlan(
                 .withPurgeWithin(changesRetention.multipliedBy(2));
     }
 
-    FollowerOptions query(String name) {
-        FollowerOptions options = FollowerOptions.inMemory(queryCacheBytes, tablesRetention);
-        return pinnedSlots == 0 ? options : options.pinning(new Pin.Holder(name, pinnedSlots));
+    FollowerOptions query() { return FollowerOptions.inMemory(queryCacheBytes, tablesRetention);
     }
 
     private static int pick(RandomGenerator random, int... choices) {

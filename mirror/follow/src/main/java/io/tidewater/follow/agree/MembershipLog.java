@@ -5,7 +5,7 @@ import io.tidewater.base.Json;
 import io.tidewater.log.Series;
 import io.tidewater.objects.ObjectStore;
 
-/** The memberships in the store. They lie under {@code pins/}, where query nodes have always been allowed to write. */
+/** The memberships in the store. They lie under {@code pins/}, which is where query nodes may write. */
 public final class MembershipLog {
     public static final String PREFIX = "pins/members/";
 

@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 record Round(Moment moment, List<Strike> strikes) {
     private static final int MAX_STRIKES = 3;
     private static final int REPLICAS = 3;
-    /** A slot waits out one, the floor rises once in each, and the rest takes the head past a query node's pin. */
+    /** A slot waits out one, the floor rises once in each, and the rest is to spare. */
     private static final int RETENTIONS_PER_LONG_PAUSE = 4;
 
     private static final Set<Fault> TAKE_ONE_NODE_OUT =

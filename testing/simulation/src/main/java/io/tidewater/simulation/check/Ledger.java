@@ -35,7 +35,7 @@ import java.util.stream.LongStream;
  * entry ever created in each slot, whatever the nodes believe.
  */
 public final class Ledger implements ObjectStore {
-    private static final Pattern PIN = Pattern.compile("pins/(?<owner>(?<log>\\w+)/\\w+)/(?<first>\\d+)-\\d+");
+    
 
     private final MemoryStore store = new MemoryStore();
     private final Source source;
@@ -98,23 +98,7 @@ public final class Ledger implements ObjectStore {
         return needed;
     }
 
-    /** Each reader's last pin on each log, and so many slots from its first. They must stay, since the reader may only be paused. */
-    public Set<String> pinned(int slots) {
-        Map<String, Matcher> lastPins = new TreeMap<>();
-        keys().stream()
-                .sorted()
-                .map(PIN::matcher)
-                .filter(Matcher::matches)
-                .forEach(pin -> lastPins.put(pin.group("owner"), pin));
-        Set<String> pinned = new TreeSet<>();
-        for (Matcher pin : lastPins.values()) {
-            pinned.add(pin.group());
-            long first = Long.parseLong(pin.group("first"));
-            LongStream.range(first, first + slots)
-                    .forEach(slot -> pinned.add("%s/%020d".formatted(pin.group("log"), slot)));
-        }
-        return pinned;
-    }
+    
 
     /** A node may be behind, but the entry that it takes for the last must be in the true history. */
     public void checkBelief(MirrorState believed) {
