@@ -104,10 +104,10 @@ public final class Verifier {
                         .ifPresent(
                                 cursor -> snapshotAt(reader, cursor.position().value() + 1));
                 Snapshot snapshot = snapshotAt(reader, position);
-                // A new copy of everything appears in one commit. The positions that it skips have the old rows.
+                // Positions that a new copy of everything or a restart has skipped have the old rows.
                 if (PostgresCaptureNode.lastPublished(config, store)
                         .map(SourceCursor::historyHash)
-                        .equals(before.map(SourceCursor::historyHash))) {
+                        .equals(before.map(SourceCursor::historyHash)) && PostgresCaptureNode.positionOf(source.endOfLog(), config, store) == position) {
                     return compare(position, source, reader, snapshot);
                 }
             }

@@ -111,7 +111,7 @@ final class AgreedReads {
                 .ifPresent(safe(database)::raise);
         return safe(database)
                 .get()
-                .filter(snapshot -> snapshot.position().isAtOrAfter(options.minPosition()))
+                .filter(snapshot -> byHead.hasReached(snapshot, options))
                 .map(snapshot -> new ProvenReads.UncheckedRead(byHead.admit(snapshot, options)));
     }
 
@@ -153,7 +153,7 @@ final class AgreedReads {
         return served.oldFormat()
                 || agreement.membership().isVacant()
                 || (database == Database.LIVE && timeline.isFull())
-                || served.snapshot().position().isBefore(options.minPosition())
+                || !byHead.hasReached(served.snapshot(), options)
                 || (allowed != null && !byHead.isProvenFresh(served.snapshot(), allowed));
     }
 

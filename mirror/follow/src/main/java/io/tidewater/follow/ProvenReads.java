@@ -110,7 +110,7 @@ final class ProvenReads {
                 return check.locate(patience);
             });
             long locatedNanos = environment.nanoTime();
-            while ((timeline.snapshot(database).position().isBefore(options.minPosition())
+            while ((!hasReached(timeline.snapshot(database), options)
                             || (environment.nanoTime() - locatedNanos < limit.toNanos()
                                     && awaitsProof(timeline.snapshot(database), options)))
                     && timeline.lostBecause().isEmpty()) {
@@ -132,7 +132,7 @@ final class ProvenReads {
     Read unchecked(Database database, ReadOptions options) {
         while (true) {
             MirrorSnapshot snapshot = follower.confirmed(database).orElseThrow(ProvenReads::starting);
-            if (snapshot.position().isAtOrAfter(options.minPosition())) {
+            if (hasReached(snapshot, options)) {
                 return new UncheckedRead(admit(snapshot, options));
             }
             options.cancellation().check();
@@ -140,7 +140,12 @@ final class ProvenReads {
         }
     }
 
-    boolean isProvenFresh(MirrorSnapshot snapshot, Duration allowed) {
+    /** Where the numbers leave a doubt, a snapshot that has every commit from before the session named its own has that too. */
+boolean hasReached(MirrorSnapshot snapshot, ReadOptions options) {
+return snapshot.position().isAtOrAfter(options.minPosition()) && options.ownWrite().stream().allMatch(write -> write.isSurelyIn(snapshot)
+ || (snapshot.position().value() >= write.position() && isProvenFresh(snapshot, Duration.ofNanos(environment.nanoTime() - write.namedNanos())))); }
+
+boolean isProvenFresh(MirrorSnapshot snapshot, Duration allowed) {
         return follower.timeline()
                 .flatMap(timeline -> timeline.provenAge(snapshot.position()))
                 .filter(age -> age.compareTo(allowed) <= 0)

@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.schema.Notice;
+import io.tidewater.table.schema.SkippedPositions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
@@ -201,8 +203,8 @@ final class LogFollower implements AutoCloseable {
         if (stage == Stage.REBUILDING) {
             catalog.dropAll(start.sameHistory());
         }
-        start.continued().ifPresent(last -> {
-            Supplier<Snapshot> mirror =
+        catalog.learn(new Notice.Learned(SkippedPositions.TOPIC, start.skippedPositions().attributes()));
+start.continued().ifPresent(last -> { Supplier<Snapshot> mirror =
                     Suppliers.memoize(() -> readers.get().withPartialCopiesAt(new Position(last.position())));
 
             for (MirroredTable table : unindexed) {
@@ -300,7 +302,7 @@ final class LogFollower implements AutoCloseable {
     private Optional<Snapshot> atLastCommit() {
 
         return stage == Stage.FOLLOWING
-                ? readers.get().withUnverifiedAt(new Position(lastCommit + start.positionShift()), Duration.ZERO)
+                ? readers.get().withUnverifiedAt(new Position(start.positionOf(lastCommit)), Duration.ZERO)
                 : Optional.empty();
     }
 
@@ -461,7 +463,7 @@ final class LogFollower implements AutoCloseable {
 
         @Override
         public long positionOf(long placeInLog) {
-            return placeInLog + start.positionShift();
+            return start.positionOf(placeInLog);
         }
     }
 

@@ -245,7 +245,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     identity,
                     last.history(),
                     run,
-                    last.positionShift(),
+// Whoever left a trace in this run of the server has skipped already.
+PositionShift.after(last, link, mayBeRestored && !server.trace().isOfThisRun()),
                     last.restartPoint(),
                     catalog,
                     published,

@@ -50,7 +50,12 @@ final class FeedReplay {
                 .toList();
     }
 
-    private static List<List<Value>> changes(Snapshot mirror, TableSchema table) {
+    /** As a reader asks who goes on from that position. */
+static int countAfter(Snapshot mirror, TableSchema table, long position) {
+int id = ChangeColumns.POSITION.id();
+return read(mirror, new ScanRequest(table.id(), true, List.of(id), Filter.above(id, new Value.OfLong(position), false), null, List.of())).size(); }
+
+private static List<List<Value>> changes(Snapshot mirror, TableSchema table) {
         List<Integer> columns = new ArrayList<>(
                 List.of(ChangeColumns.POSITION.id(), ChangeColumns.SEQUENCE.id(), ChangeColumns.OPERATION.id()));
         columns.addAll(table.keyColumnIds());

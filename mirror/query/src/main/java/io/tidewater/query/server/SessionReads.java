@@ -55,7 +55,7 @@ final class SessionReads {
         }
     }
 
-    private record Pinned(Snapshot snapshot, long sinceNanos) {}
+    private record Pinned(Snapshot snapshot, long sinceNanos, Optional<ReadOptions.OwnWrite> awaited) {}
 
     private final Mirror mirror;
     private final Database database;
@@ -65,7 +65,8 @@ final class SessionReads {
     private boolean repeatable;
     private @Nullable Pinned pinned;
     private long lastPosition = -1;
-    private int movesLeft;
+    private Optional<ReadOptions.OwnWrite> ownWrite = Optional.empty();
+private int movesLeft;
 
     SessionReads(Mirror mirror, Database database, Client client, Environment environment, Duration retention) {
         this.mirror = mirror;
@@ -104,7 +105,7 @@ final class SessionReads {
                 ? Optional.of(pinned.snapshot())
                 : mirror.latest(database)
                         .filter(latest ->
-                                latest.position().value() >= client.settings().getLong(MIN_POSITION));
+                                ownWrite().stream().allMatch(write -> write.isSurelyIn(latest)));
     }
 
     /** The snapshot that a read would see now. It does not fix the position of a transaction. */
@@ -130,7 +131,7 @@ final class SessionReads {
         Outcome<T> outcome = attempt(work, discard, early);
         lastPosition = outcome.snapshot().position().value();
         if (repeatable) {
-            pinned = new Pinned(outcome.snapshot(), began);
+            pinned = new Pinned(outcome.snapshot(), began, ownWrite());
         }
         report(lastPosition);
         return outcome.get();
@@ -200,11 +201,16 @@ final class SessionReads {
         SessionSettings settings = client.settings();
         Duration staleness = settings.getDuration(MAX_STALENESS);
         return new ReadOptions(
-                new Position(Math.max(lastPosition, settings.getLong(MIN_POSITION))),
+                new Position(Math.max(lastPosition, 0)),
                 staleness.isZero() ? null : staleness,
                 settings.getBoolean(WHEN_CUT_OFF),
-                this::checkWanted);
-    }
+                this::checkWanted, ownWrite()); }
+
+private Optional<ReadOptions.OwnWrite> ownWrite() {
+long position = client.settings().getLong(MIN_POSITION);
+if (ownWrite.map(ReadOptions.OwnWrite::position).orElse(0L) != position) {
+ ownWrite = position == 0 ? Optional.empty() : Optional.of(new ReadOptions.OwnWrite(position, environment.nanoTime())); }
+return ownWrite; }
 
     /** Throws if the statement has been cancelled or its client has gone. Any thread may call this. */
     void checkWanted() {
@@ -222,7 +228,7 @@ final class SessionReads {
 
     private void checkStillValid(Pinned read) {
         checkAge(read.sinceNanos());
-        if (read.snapshot().position().value() < client.settings().getLong(MIN_POSITION)) {
+        if (!ownWrite().equals(read.awaited()) && !ownWrite().stream().allMatch(write -> write.isSurelyIn(read.snapshot()))) {
             throw new PgException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "this transaction reads at position %d, which is before %s"
