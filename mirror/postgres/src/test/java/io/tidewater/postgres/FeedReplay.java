@@ -1,5 +1,8 @@
 package io.tidewater.postgres;
 
+import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.state.Descent;
+import io.tidewater.scan.split.Part;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +27,7 @@ final class FeedReplay {
     /** Each key is inserted before it changes, and only while it is absent. The keys that are left are the table's. */
     static void assertLeadsToTable(Snapshot mirror, TableSchema table) {
         Set<List<Value>> keys = new HashSet<>();
-        for (List<Value> change : changes(mirror, table)) {
+        for (List<Value> change : changes(mirror, table, table.keyColumnIds(), ofPresentCopy(mirror, table))) {
             List<Value> key = change.subList(3, change.size());
             String operation = operation(change);
             boolean fits = switch (operation) {
@@ -44,7 +47,7 @@ final class FeedReplay {
 
     /** What the feed has after a position, in order. */
     static List<String> operationsAfter(Snapshot mirror, TableSchema table, long position) {
-        return changes(mirror, table).stream()
+        return changes(mirror, table, List.of(), Filter.TRUE).stream()
                 .filter(change -> number(change.getFirst()) > position)
                 .map(FeedReplay::operation)
                 .toList();
@@ -55,12 +58,23 @@ static int countAfter(Snapshot mirror, TableSchema table, long position) {
 int id = ChangeColumns.POSITION.id();
 return read(mirror, new ScanRequest(table.id(), true, List.of(id), Filter.above(id, new Value.OfLong(position), false), null, List.of())).size(); }
 
-private static List<List<Value>> changes(Snapshot mirror, TableSchema table) {
+/** An earlier copy may have had another key. */
+private static Filter ofPresentCopy(Snapshot mirror, TableSchema table) {
+List<Part.Feed> parts = mirror.plan(new ScanRequest(table.id(), true, List.of(), Filter.TRUE, null, List.of())).slices().stream().map(slice -> (Part.Feed) slice.part()).toList();
+List<Part.Feed> own = parts.stream().filter(part -> part.descent().equals(Descent.NONE)).toList();
+if (own.size() == parts.size()) { return Filter.TRUE; }
+var start = (Truncation) own.getFirst().step();
+var position = new Value.OfLong(start.commit().position().value());
+int id = ChangeColumns.POSITION.id();
+// With a test for null it names no start, so entries that a namesake lost in that commit do not fail it.
+return Filter.or(new Filter.IsNull(id), Filter.above(id, position, false), Filter.and(Filter.equal(id, position), Filter.above(ChangeColumns.SEQUENCE.id(), new Value.OfLong(start.sequence()), true))); }
+
+private static List<List<Value>> changes(Snapshot mirror, TableSchema table, List<Integer> values, Filter filter) {
         List<Integer> columns = new ArrayList<>(
                 List.of(ChangeColumns.POSITION.id(), ChangeColumns.SEQUENCE.id(), ChangeColumns.OPERATION.id()));
-        columns.addAll(table.keyColumnIds());
+        columns.addAll(values);
         List<List<Value>> changes =
-                read(mirror, new ScanRequest(table.id(), true, columns, Filter.TRUE, null, List.of()));
+                read(mirror, new ScanRequest(table.id(), true, columns, filter, null, List.of()));
         changes.sort(Comparator.<List<Value>>comparingLong(change -> number(change.get(0)))
                 .thenComparingLong(change -> number(change.get(1))));
         return changes;

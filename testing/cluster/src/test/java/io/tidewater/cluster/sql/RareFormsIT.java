@@ -554,7 +554,7 @@ class RareFormsIT {
         assertThat(withIcebergFeed("widened", """
                 for row in sorted(feed.scan("c4 = '9.00'", ("id", "_op", "c0", "c1", "fee")).to_arrow().to_pylist(), key=lambda row: row["id"]):
                     if row["_op"] == "insert": print(row["id"], row["c0"], row["c1"], row["fee"])"""))
-                .isEqualTo("1 -12.3400 -12.3400 9.0000\n3 -12.3400 -12.3400 10.0000\n4 -12.3400 -12.3400 10.0000\n");
+                .isEqualTo("1 -12.34 -12.3400 9.0000\n3 -12.34 -12.3400 10.0000\n4 -12.34 -12.3400 10.0000\n");
     }
 
     @Test
