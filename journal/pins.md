@@ -55,3 +55,10 @@ Half of the simulation's seeds pin 3 or 12 slots, and the rest none. Its demand 
 | Cleanup spares pinned slots. | 10 of 1,000 seeds, with a position that moves back |
 | The floor is read after the pin is stored. | None of 1,000 seeds. `ChainTest` forces that race. |
 | A pin's end is respected. | None of 1,000 seeds. `MirrorFollowerTest` forces that. |
+
+## Why they went
+
+A node that crashed and came back on another disk left its pins for good, and with them up to 256 entries whose bounds hold values of rows. Expiring pins would let a clock decide whether a reader takes a deleted slot for the head. Moving the bounds out of the entries would cost every reader a request for each entry.
+
+Reads had stopped needing pins once [query nodes agreed among themselves](../docs/architecture.md#ordering-reads), so they were removed. A node now reads the floor after each new entry, after each look at the version log, and once a second while the metalog is quiet.
+Counted and not measured, that is about eight more GETs a second for each member, and one GET's time before an entry can be served. A read without members takes two requests again.
