@@ -106,8 +106,9 @@ public final class Verifier {
                 Snapshot snapshot = snapshotAt(reader, position);
                 // Positions that a new copy of everything or a restart has skipped have the old rows.
                 if (PostgresCaptureNode.lastPublished(config, store)
-                        .map(SourceCursor::historyHash)
-                        .equals(before.map(SourceCursor::historyHash)) && PostgresCaptureNode.positionOf(source.endOfLog(), config, store) == position) {
+                                .map(SourceCursor::historyHash)
+                                .equals(before.map(SourceCursor::historyHash))
+                        && PostgresCaptureNode.positionOf(source.endOfLog(), config, store) == position) {
                     return compare(position, source, reader, snapshot);
                 }
             }

@@ -8,7 +8,6 @@ import com.google.common.collect.SetMultimap;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
-import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -18,7 +17,6 @@ import io.tidewater.table.state.TableState;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
-import io.tidewater.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,17 +126,14 @@ class PurgeTest {
     }
 
     @Test
-    
     void deletedValuesLeaveTheEntriesThatALostQueryNodePinned() {
         assertThat(inBucket(deleteUnderAPin()).values()).isEmpty();
     }
 
-    
-
     private Set<String> deleteUnderAPin() {
         // As releases up to 0.4.0 left it.
-long next = mirror.batches.lastSlot().next().value();
-mirror.objects.create("pins/metalog/lost/lock/%020d-%020d".formatted(next, next + 3), new byte[0]);
+        long next = mirror.batches.lastSlot().next().value();
+        mirror.objects.create("pins/metalog/lost/lock/%020d-%020d".formatted(next, next + 3), new byte[0]);
         change(small, Operation.INSERT, 1);
         change(small, Operation.DELETE, 1);
         pass(WITHIN);

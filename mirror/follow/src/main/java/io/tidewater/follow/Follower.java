@@ -12,7 +12,6 @@ import io.tidewater.follow.agree.Tail;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.objects.ObjectStore;
-import io.tidewater.objects.StoreException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException.Reason;
 import io.tidewater.scan.cache.Storage;
@@ -48,7 +47,7 @@ final class Follower {
     private static final Duration MAX_WARMING = Duration.ofSeconds(5);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(3);
     /** How long the metalog may seem to stand still before the floor is asked whether it does. */
-private static final Duration IDLE_CONFIRMATION = Duration.ofSeconds(1);
+    private static final Duration IDLE_CONFIRMATION = Duration.ofSeconds(1);
     /** A store that works gives the metalog an entry more often than this. */
     private static final Duration SILENCE = Duration.ofSeconds(5);
 
@@ -245,7 +244,9 @@ private static final Duration IDLE_CONFIRMATION = Duration.ofSeconds(1);
         Loaded old = loaded;
         if (old != null && old.timeline.lostBecause().isEmpty()) {
             if (isDue(old.timeline, Database.LIVE, period)) {
-                poll(old.timeline); } return;
+                poll(old.timeline);
+            }
+            return;
         }
         if (old != null) {
             LOG.warn(
@@ -273,12 +274,15 @@ private static final Duration IDLE_CONFIRMATION = Duration.ofSeconds(1);
     }
 
     /** Most polls find nothing, and then there is nothing to confirm. No read rests on them. */
-private void poll(Timeline timeline) {
-HeadCheck check = timeline.headCheck(Database.LIVE);
-Finding finding = check.locate(UNHURRIED);
-if (check.hasUnconfirmed() || check.sinceConfirmed().compareTo(IDLE_CONFIRMATION) >= 0) { confirm(timeline, Database.LIVE, finding, UNHURRIED); } }
+    private void poll(Timeline timeline) {
+        HeadCheck check = timeline.headCheck(Database.LIVE);
+        Finding finding = check.locate(UNHURRIED);
+        if (check.hasUnconfirmed() || check.sinceConfirmed().compareTo(IDLE_CONFIRMATION) >= 0) {
+            confirm(timeline, Database.LIVE, finding, UNHURRIED);
+        }
+    }
 
-/** The descriptions of batches have no share of the heap to themselves, so the cache gives up what they take. */
+    /** The descriptions of batches have no share of the heap to themselves, so the cache gives up what they take. */
     private void makeRoomForBatches() {
         long now = timeline().map(it -> it.history().heapBytes()).orElse(0L);
         storage.memory().lend(now - batchBytes);
@@ -319,8 +323,6 @@ if (check.hasUnconfirmed() || check.sinceConfirmed().compareTo(IDLE_CONFIRMATION
             now.preparation.warmRecentFiles(limit.dividedBy(4));
         }
     }
-
-    
 
     /** For a node that stops. While it runs, {@link #followVersions} does this every few seconds. */
     void keepDiskCache() {
@@ -381,10 +383,12 @@ if (check.hasUnconfirmed() || check.sinceConfirmed().compareTo(IDLE_CONFIRMATION
     }
 
     private Optional<MirrorSnapshot> check(Timeline timeline, Database database, Patience patience) {
-        return confirm(timeline, database, timeline.headCheck(database).locate(patience), patience); }
+        return confirm(timeline, database, timeline.headCheck(database).locate(patience), patience);
+    }
 
-private Optional<MirrorSnapshot> confirm(Timeline timeline, Database database, Finding finding, Patience patience) {
-HeadCheck check = timeline.headCheck(database); MirrorSnapshot snapshot = timeline.snapshot(database);
+    private Optional<MirrorSnapshot> confirm(Timeline timeline, Database database, Finding finding, Patience patience) {
+        HeadCheck check = timeline.headCheck(database);
+        MirrorSnapshot snapshot = timeline.snapshot(database);
         if (!check.confirm(check.startConfirming(finding, patience), patience)) {
             return Optional.empty();
         }

@@ -1,14 +1,12 @@
 package io.tidewater.follow;
 
 import io.tidewater.base.NodeContext;
-import io.tidewater.base.NodeFolder;
 import io.tidewater.base.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cacheDirectory without one, the disk cache is held in memory too
  * @param retention how long replaced files stay in the store
  * @param checkInterval between the requests of a head check that reads are waiting for
- 
+ *
  */
 public record FollowerOptions(
         long memoryBytes,
@@ -27,22 +25,18 @@ public record FollowerOptions(
         @Nullable Path cacheDirectory,
         Duration retention,
         Duration checkInterval) {
-    
 
     private static final double SHARE_OF_HEAP = 0.4;
     private static final double BATCHES_SHARE_OF_HEAP = 0.15;
 
     /** Small caches and no disk, for tools, tests and the simulation. */
     public static FollowerOptions inMemory(long cacheBytes, Duration retention) {
-        return new FollowerOptions(
-                cacheBytes, cacheBytes, Long.MAX_VALUE, null, retention, Duration.ofMillis(10));
+        return new FollowerOptions(cacheBytes, cacheBytes, Long.MAX_VALUE, null, retention, Duration.ofMillis(10));
     }
-
-    
 
     static FollowerOptions of(NodeContext context) {
         Path cache = context.self().dataDir().resolve("cache");
-        
+
         return new FollowerOptions(
                 context.get(Settings.QUERY_MEMORY_CACHE)
                         .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link #locate}: a request sent after the reader arrived finds a slot absent, and all slots before it have been
  *       read.
  *   <li>{@link #confirm}: a request sent after that finds the floor at or below those slots, so cleanup had not deleted
- *       them. 
+ *       them.
  * </ol>
  *
  * <p>While anyone waits for a step, a new request for it goes out at every interval, and the first answer to a request
@@ -46,15 +46,13 @@ final class HeadCheck {
     private static final long MAX_ENTRY_GAP_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
-    
-
     /**
      * What a reader has learnt and must have confirmed.
      *
      * @param learntAt the event after which the floor must be read
      * @param lowestSlot the floor must not be above this
-     
-     
+     *
+     *
      */
     record Finding(long learntAt, long lowestSlot) {}
 
@@ -85,8 +83,6 @@ final class HeadCheck {
         }
     }
 
-    
-
     /** Callers whose waits would be the same. */
     private record Party(Step step, long since, Duration interval, Duration limit) {}
 
@@ -112,7 +108,7 @@ final class HeadCheck {
     }
 
     private final Chain chain;
-    
+
     private final Environment environment;
     private final Listener follower;
     private final Step slots = new Step();
@@ -139,8 +135,6 @@ final class HeadCheck {
 
     private Finding located;
 
-    
-
     /** The floor has been read after everything learnt before this event. */
     private long floorReadFrom;
 
@@ -151,14 +145,10 @@ final class HeadCheck {
     private volatile @Nullable String lostBecause;
 
     /** @param start an entry that is known to be genuine, or nothing if the chain was empty */
-    HeadCheck(
-            Chain chain,
-            Optional<Entry> start,
-            
-            Environment environment,
-            Listener follower) {
+    HeadCheck(Chain chain, Optional<Entry> start, Environment environment, Listener follower) {
+
         this.chain = chain;
-        
+
         this.environment = environment;
         this.follower = follower;
         parties = new SharedWaits<>(environment);
@@ -188,8 +178,8 @@ final class HeadCheck {
         Finding widened;
         List<Runnable> requests = List.of();
         synchronized (this) {
-            widened = new Finding(
-                    Math.max(finding.learntAt, headLearntAt), finding.lowestSlot); if (floors.lastSentAt < widened.learntAt
+            widened = new Finding(Math.max(finding.learntAt, headLearntAt), finding.lowestSlot);
+            if (floors.lastSentAt < widened.learntAt
                     && floors.nanosUntilDue(environment.nanoTime(), patience.interval.dividedBy(2)) <= 0) {
                 requests = floorRequest();
             }
@@ -201,7 +191,9 @@ final class HeadCheck {
     /** Whether the finding holds. If not, cleanup has overtaken the reader. */
     boolean confirm(Finding finding, Patience patience) {
         await(floors, finding.learntAt, () -> floorReadFrom > finding.learntAt, this::floorRequest, patience);
-synchronized (this) { return lostBecause == null && floor <= finding.lowestSlot; }
+        synchronized (this) {
+            return lostBecause == null && floor <= finding.lowestSlot;
+        }
     }
 
     /** Follows entries that a peer has confirmed, up to the first gap. Each vouches for those before it, which it names. */
@@ -222,7 +214,9 @@ synchronized (this) { return lostBecause == null && floor <= finding.lowestSlot;
     }
 
     /** Whether the follower has entries that may not be genuine. */
-synchronized boolean hasUnconfirmed() { return headSlot() > confirmedSlot; }
+    synchronized boolean hasUnconfirmed() {
+        return headSlot() > confirmedSlot;
+    }
 
     /** The entries up to this slot are genuine. */
     synchronized LogSlot confirmedSlot() {
@@ -332,8 +326,6 @@ synchronized boolean hasUnconfirmed() { return headSlot() > confirmedSlot; }
         }));
     }
 
-    
-
     private void noteConfirmed(long slot) {
         confirmedSlot = Math.max(confirmedSlot, slot);
         confirmedNanos = environment.nanoTime();
@@ -389,8 +381,7 @@ synchronized boolean hasUnconfirmed() { return headSlot() > confirmedSlot; }
             if (absence.getValue() > locatedBefore) {
                 foundInARow = 0;
                 locatedBefore = absence.getValue();
-                located = new Finding(
-                        ++events, Math.min(absence.getKey(), confirmedSlot + 1));
+                located = new Finding(++events, Math.min(absence.getKey(), confirmedSlot + 1));
             }
         }
     }

@@ -135,7 +135,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             follower.followVersions(isClient() ? CLIENT_PERIOD : Duration.ZERO);
             environment.sleep(Comparators.max(VERSIONS_PERIOD, idlePeriod));
         });
-        
+
         loop("ask for indexes", () -> {
             follower.requestIndexes();
             environment.sleep(REQUESTS_PERIOD);
@@ -196,7 +196,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 // Only a newer version can make room for more batches.
                 follower.followVersions(isClient() ? CLIENT_PERIOD : Duration.ZERO);
             }
-            
+
             follower.requestIndexes();
             failures.clear();
         } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {
@@ -328,7 +328,6 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         threads.forEach(Uninterruptibles::joinUninterruptibly);
         agreeing.ifPresent(now -> now.keeper.leave());
         follower.keepDiskCache();
-        
     }
 
     private void loop(String job, Runnable round) {

@@ -141,11 +141,17 @@ final class ProvenReads {
     }
 
     /** Where the numbers leave a doubt, a snapshot that has every commit from before the session named its own has that too. */
-boolean hasReached(MirrorSnapshot snapshot, ReadOptions options) {
-return snapshot.position().isAtOrAfter(options.minPosition()) && options.ownWrite().stream().allMatch(write -> write.isSurelyIn(snapshot)
- || (snapshot.position().value() >= write.position() && isProvenFresh(snapshot, Duration.ofNanos(environment.nanoTime() - write.namedNanos())))); }
+    boolean hasReached(MirrorSnapshot snapshot, ReadOptions options) {
+        return snapshot.position().isAtOrAfter(options.minPosition())
+                && options.ownWrite().stream()
+                        .allMatch(write -> write.isSurelyIn(snapshot)
+                                || (snapshot.position().value() >= write.position()
+                                        && isProvenFresh(
+                                                snapshot,
+                                                Duration.ofNanos(environment.nanoTime() - write.namedNanos()))));
+    }
 
-boolean isProvenFresh(MirrorSnapshot snapshot, Duration allowed) {
+    boolean isProvenFresh(MirrorSnapshot snapshot, Duration allowed) {
         return follower.timeline()
                 .flatMap(timeline -> timeline.provenAge(snapshot.position()))
                 .filter(age -> age.compareTo(allowed) <= 0)

@@ -76,9 +76,8 @@ final class Timeline {
                 applied,
                 tails.get(Database.APPLIED.ordinal()),
                 snapshot -> onGenuine.accept(Database.APPLIED, snapshot));
-        metalog = new HeadCheck(metalogChain, history.head(),  environment, new MetalogListener());
-        versions = new HeadCheck(
-                reader.chain(), reader.lastEntry(),  environment, new VersionListener());
+        metalog = new HeadCheck(metalogChain, history.head(), environment, new MetalogListener());
+        versions = new HeadCheck(reader.chain(), reader.lastEntry(), environment, new VersionListener());
     }
 
     TableCaches caches() {

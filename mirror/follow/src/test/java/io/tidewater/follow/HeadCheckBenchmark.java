@@ -47,7 +47,6 @@ final class HeadCheckBenchmark {
         var check = new HeadCheck(
                 new Chain(slowed(store, requests), ENVIRONMENT, "log", mirror),
                 Optional.of(writer.last()),
-                
                 ENVIRONMENT,
                 _ -> {});
         var done = new AtomicBoolean();
@@ -58,7 +57,7 @@ final class HeadCheckBenchmark {
             }
         });
         var patience = new Patience(interval, Duration.ofSeconds(5), Cancellation.NONE);
-        
+
         List<CompletableFuture<Double>> reads = new ArrayList<>();
         for (int i = 0; i < rate * SECONDS; i++) {
             double due = ENVIRONMENT.random().nextDouble(SECONDS * 1e3);

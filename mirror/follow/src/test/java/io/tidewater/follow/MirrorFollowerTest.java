@@ -1,20 +1,16 @@
 package io.tidewater.follow;
 
-import io.tidewater.objects.ObjectInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
-import io.tidewater.base.NodeContext;
-import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
-import io.tidewater.base.Role;
 import io.tidewater.log.Entry;
 import io.tidewater.log.Epoch;
+import io.tidewater.objects.ObjectInfo;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ReadException.Reason;
@@ -52,7 +48,6 @@ import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -166,31 +161,37 @@ class MirrorFollowerTest {
 
     @Test
     void aDeletedSlotIsNotTakenForTheHeadThoughNoTimeHasPassed() {
-overtakeByCleanup();
+        overtakeByCleanup();
 
-assertThat(node.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
-node.step();
-assertThat(Scans.read(node, Database.LIVE).position().value()).isEqualTo(written.position()); }
+        assertThat(node.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
+        node.step();
+        assertThat(Scans.read(node, Database.LIVE).position().value()).isEqualTo(written.position());
+    }
 
-@Test
-void aNodeThatOnlyPollsNoticesWithinASecondThatCleanupHasOvertakenIt() {
-overtakeByCleanup();
-environment.sleep(Duration.ofSeconds(1));
+    @Test
+    void aNodeThatOnlyPollsNoticesWithinASecondThatCleanupHasOvertakenIt() {
+        overtakeByCleanup();
+        environment.sleep(Duration.ofSeconds(1));
 
-node.step(); node.step();
+        node.step();
+        node.step();
 
-assertThat(node.latest(Database.LIVE).orElseThrow().position().value()).isEqualTo(written.position()); }
+        assertThat(node.latest(Database.LIVE).orElseThrow().position().value()).isEqualTo(written.position());
+    }
 
-@Test
-void aNodeLeavesNothingInTheStoreThatCouldHoldUpCleanup() {
-publish("insert", 10, 11, 10);
-List<String> keys = written.store.list("", "", 1000).stream().map(ObjectInfo::key).toList();
+    @Test
+    void aNodeLeavesNothingInTheStoreThatCouldHoldUpCleanup() {
+        publish("insert", 10, 11, 10);
+        List<String> keys =
+                written.store.list("", "", 1000).stream().map(ObjectInfo::key).toList();
 
-assertThat(Scans.read(started(), Database.LIVE).position().value()).isEqualTo(written.position());
+        assertThat(Scans.read(started(), Database.LIVE).position().value()).isEqualTo(written.position());
 
-assertThat(written.store.list("", "", 1000)).extracting(ObjectInfo::key).isEqualTo(keys); }
+        assertThat(written.store.list("", "", 1000)).extracting(ObjectInfo::key).isEqualTo(keys);
+    }
 
-@Test void aNodeThatMayNotWriteServesAllTheSame() {
+    @Test
+    void aNodeThatMayNotWriteServesAllTheSame() {
         store.follow((verb, _) -> verb == Verb.CREATE ? Fault.REFUSED : Fault.NONE);
         MirrorFollower reader = started();
         publish("insert", 10, 11, 10);
@@ -277,8 +278,7 @@ assertThat(written.store.list("", "", 1000)).extracting(ObjectInfo::key).isEqual
                 environment,
                 store,
                 written.id,
-                new FollowerOptions(
-                        1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10)));
+                new FollowerOptions(1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10)));
         small.step();
         for (int key = 1; key <= 300; key++) {
             publish("insert", key, key + 1, 10);
@@ -407,8 +407,8 @@ assertThat(written.store.list("", "", 1000)).extracting(ObjectInfo::key).isEqual
             written.change(TABLE, "insert", Map.of(KEY, number(key), AMOUNT, number(random.nextLong())));
         }
         written.publish(0);
-        var options = new FollowerOptions(
-                100_000, 1 << 26, Long.MAX_VALUE, directory, RETENTION, Duration.ofMillis(10));
+        var options =
+                new FollowerOptions(100_000, 1 << 26, Long.MAX_VALUE, directory, RETENTION, Duration.ofMillis(10));
         var onDisk = new MirrorFollower(environment, store, written.id, options);
         onDisk.step();
         List<List<Value>> rows = Scans.rows(Scans.read(onDisk, Database.LIVE), ALL);
@@ -580,13 +580,10 @@ assertThat(written.store.list("", "", 1000)).extracting(ObjectInfo::key).isEqual
                 dawdle();
             }
         });
-        var options = new FollowerOptions(
-                1 << 24, 1 << 24, Long.MAX_VALUE, null, RETENTION, Duration.ofMillis(1));
+        var options = new FollowerOptions(1 << 24, 1 << 24, Long.MAX_VALUE, null, RETENTION, Duration.ofMillis(1));
         long last = written.position() + 150;
         var finished = new AtomicLong();
-        try (var first = new MirrorFollower(
-                                Environment.SYSTEM, store, written.id, options)
-                        .startThreads();
+        try (var first = new MirrorFollower(Environment.SYSTEM, store, written.id, options).startThreads();
                 var second = new MirrorFollower(Environment.SYSTEM, store, written.id, options).startThreads()) {
             List<CompletableFuture<Void>> readers = new ArrayList<>();
             for (Mirror mirror : List.of(first, first, first, second, second, second)) {
@@ -618,7 +615,8 @@ assertThat(written.store.list("", "", 1000)).extracting(ObjectInfo::key).isEqual
         LockSupport.parkNanos(Environment.SYSTEM.random().nextLong(3_000_000));
     }
 
-    private MirrorFollower started() { var follower = new MirrorFollower(environment, store, written.id, FollowerOptions.inMemory(1 << 26, RETENTION));
+    private MirrorFollower started() {
+        var follower = new MirrorFollower(environment, store, written.id, FollowerOptions.inMemory(1 << 26, RETENTION));
         follower.step();
         return follower;
     }

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -217,12 +216,7 @@ public final class ShopHistory {
                 written.store,
                 written.id,
                 new FollowerOptions(
-                        memoryBytes,
-                        64 << 20,
-                        Long.MAX_VALUE,
-                        null,
-                        Duration.ofDays(1),
-                        Duration.ofNanos(100_000)));
+                        memoryBytes, 64 << 20, Long.MAX_VALUE, null, Duration.ofDays(1), Duration.ofNanos(100_000)));
         follower.step();
         return follower;
     }

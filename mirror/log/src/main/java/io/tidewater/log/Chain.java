@@ -32,7 +32,8 @@ public final class Chain {
     private final UUID mirror;
     private final Floor floor;
     /** Up to format 3, readers left these to keep slots from cleanup. */
-private final Listing pins;
+    private final Listing pins;
+
     private final Listing slots;
 
     public Chain(ObjectStore store, Environment environment, String name, UUID mirror) {
@@ -186,15 +187,13 @@ private final Listing pins;
 
     /** Deletes the slots below the floor, re-created ones included, and returns how many. */
     public int deleteBelowFloor() {
-        
+
         long oldest = floor().value();
         delete(pins.all());
         int deleted = 0;
         for (List<Long> page = slotsAfter(0); ; page = slotsAfter(page.getLast())) {
-            List<String> doomed = page.stream()
-                    .filter(slot -> slot < oldest )
-                    .map(this::key)
-                    .toList();
+            List<String> doomed =
+                    page.stream().filter(slot -> slot < oldest).map(this::key).toList();
             delete(doomed);
             deleted += doomed.size();
             if (page.size() < PAGE || page.getLast() >= oldest) {
@@ -202,8 +201,6 @@ private final Listing pins;
             }
         }
     }
-
-    
 
     /** Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again. */
     boolean create(Entry entry) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
-import io.tidewater.objects.StoreException;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
@@ -15,14 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChainTest {
     private static final byte[] PAYLOAD = {7};
-    
+
     private final Environment environment = new SeededEnvironment(1);
     private final UUID mirror = environment.newId();
     private final MemoryStore store = new MemoryStore();
@@ -61,7 +59,8 @@ class ChainTest {
 
         assertThat(troubled.floor().value()).isEqualTo(10);
         assertThat(troubled.head().orElseThrow().slot().value()).isEqualTo(1501);
-        assertThat(store.keys()).filteredOn(key -> key.endsWith(".keep")).hasSize(4); }
+        assertThat(store.keys()).filteredOn(key -> key.endsWith(".keep")).hasSize(4);
+    }
 
     /** The second case is a restore that one more entry overtook. */
     @ParameterizedTest
@@ -141,13 +140,14 @@ class ChainTest {
 
     @Test
     void cleanupEndsThePinsOfEarlierReleases() {
-store.create("pins/log/reader/lock/%s-%s".formatted(Chain.padded(2), Chain.padded(129)), new byte[0]);
-append(takeOver(healthy, 1), 9);
+        store.create("pins/log/reader/lock/%s-%s".formatted(Chain.padded(2), Chain.padded(129)), new byte[0]);
+        append(takeOver(healthy, 1), 9);
 
-cleanBelow(8);
+        cleanBelow(8);
 
-assertThat(healthy.peek(new LogSlot(2))).isEmpty();
-assertThat(store.keys()).noneMatch(key -> key.startsWith("pins/")); }
+        assertThat(healthy.peek(new LogSlot(2))).isEmpty();
+        assertThat(store.keys()).noneMatch(key -> key.startsWith("pins/"));
+    }
 
     @Test
     void theFloorNeverFalls() {

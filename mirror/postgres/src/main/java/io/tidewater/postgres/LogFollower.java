@@ -1,7 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.schema.Notice;
-import io.tidewater.table.schema.SkippedPositions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
@@ -33,10 +31,12 @@ import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.postgres.schema.InPlaceDdl;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.Notice;
 import io.tidewater.postgres.slot.Message;
 import io.tidewater.postgres.slot.SlotReader;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -203,8 +203,10 @@ final class LogFollower implements AutoCloseable {
         if (stage == Stage.REBUILDING) {
             catalog.dropAll(start.sameHistory());
         }
-        catalog.learn(new Notice.Learned(SkippedPositions.TOPIC, start.skippedPositions().attributes()));
-start.continued().ifPresent(last -> { Supplier<Snapshot> mirror =
+        catalog.learn(new Notice.Learned(
+                SkippedPositions.TOPIC, start.skippedPositions().attributes()));
+        start.continued().ifPresent(last -> {
+            Supplier<Snapshot> mirror =
                     Suppliers.memoize(() -> readers.get().withPartialCopiesAt(new Position(last.position())));
 
             for (MirroredTable table : unindexed) {

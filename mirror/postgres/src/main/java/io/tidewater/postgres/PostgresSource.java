@@ -245,8 +245,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     identity,
                     last.history(),
                     run,
-// Whoever left a trace in this run of the server has skipped already.
-PositionShift.after(last, link, mayBeRestored && !server.trace().isOfThisRun()),
+                    // Whoever left a trace in this run of the server has skipped already.
+                    PositionShift.after(
+                            last, link, mayBeRestored && !server.trace().isOfThisRun()),
                     last.restartPoint(),
                     catalog,
                     published,

@@ -1,12 +1,12 @@
 package io.tidewater.postgres;
 
-import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.Timelines;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.SourceView;
 import java.util.Optional;
 
@@ -44,16 +44,25 @@ record Start(
     }
 
     /** The commits that are published keep their positions. */
-long positionOf(long placeInLog) {
-return placeInLog + continued().filter(last -> placeInLog <= last.commit()).map(Bookmark::positionShift).orElse(positionShift); }
+    long positionOf(long placeInLog) {
+        return placeInLog
+                + continued()
+                        .filter(last -> placeInLog <= last.commit())
+                        .map(Bookmark::positionShift)
+                        .orElse(positionShift);
+    }
 
-/** A new copy needs no record of what it skips, since its truncations void a lost history. */
-SkippedPositions skippedPositions() {
-var known = new SkippedPositions(positionShift, SkippedPositions.of(catalog.database()).skips());
-return continued().filter(last -> last.positionShift() < positionShift)
- .map(last -> known.plus(new SkippedPositions.Skip(last.position(), last.commit() + positionShift))).orElse(known); }
+    /** A new copy needs no record of what it skips, since its truncations void a lost history. */
+    SkippedPositions skippedPositions() {
+        var known = new SkippedPositions(
+                positionShift, SkippedPositions.of(catalog.database()).skips());
+        return continued()
+                .filter(last -> last.positionShift() < positionShift)
+                .map(last -> known.plus(new SkippedPositions.Skip(last.position(), last.commit() + positionShift)))
+                .orElse(known);
+    }
 
-/** The commit to go on from, unless every table must be copied. */
+    /** The commit to go on from, unless every table must be copied. */
     Optional<Bookmark> continued() {
         return published.filter(_ -> recovery.isEmpty());
     }

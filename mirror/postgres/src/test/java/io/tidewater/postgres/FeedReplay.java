@@ -1,8 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.table.metalog.Truncation;
-import io.tidewater.table.state.Descent;
-import io.tidewater.scan.split.Part;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +7,13 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.split.Part;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Descent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -54,27 +54,52 @@ final class FeedReplay {
     }
 
     /** As a reader asks who goes on from that position. */
-static int countAfter(Snapshot mirror, TableSchema table, long position) {
-int id = ChangeColumns.POSITION.id();
-return read(mirror, new ScanRequest(table.id(), true, List.of(id), Filter.above(id, new Value.OfLong(position), false), null, List.of())).size(); }
+    static int countAfter(Snapshot mirror, TableSchema table, long position) {
+        int id = ChangeColumns.POSITION.id();
+        return read(
+                        mirror,
+                        new ScanRequest(
+                                table.id(),
+                                true,
+                                List.of(id),
+                                Filter.above(id, new Value.OfLong(position), false),
+                                null,
+                                List.of()))
+                .size();
+    }
 
-/** An earlier copy may have had another key. */
-private static Filter ofPresentCopy(Snapshot mirror, TableSchema table) {
-List<Part.Feed> parts = mirror.plan(new ScanRequest(table.id(), true, List.of(), Filter.TRUE, null, List.of())).slices().stream().map(slice -> (Part.Feed) slice.part()).toList();
-List<Part.Feed> own = parts.stream().filter(part -> part.descent().equals(Descent.NONE)).toList();
-if (own.size() == parts.size()) { return Filter.TRUE; }
-var start = (Truncation) own.getFirst().step();
-var position = new Value.OfLong(start.commit().position().value());
-int id = ChangeColumns.POSITION.id();
-// With a test for null it names no start, so entries that a namesake lost in that commit do not fail it.
-return Filter.or(new Filter.IsNull(id), Filter.above(id, position, false), Filter.and(Filter.equal(id, position), Filter.above(ChangeColumns.SEQUENCE.id(), new Value.OfLong(start.sequence()), true))); }
+    /** An earlier copy may have had another key. */
+    private static Filter ofPresentCopy(Snapshot mirror, TableSchema table) {
+        List<Part.Feed> parts =
+                mirror
+                        .plan(new ScanRequest(table.id(), true, List.of(), Filter.TRUE, null, List.of()))
+                        .slices()
+                        .stream()
+                        .map(slice -> (Part.Feed) slice.part())
+                        .toList();
+        List<Part.Feed> own = parts.stream()
+                .filter(part -> part.descent().equals(Descent.NONE))
+                .toList();
+        if (own.size() == parts.size()) {
+            return Filter.TRUE;
+        }
+        var start = (Truncation) own.getFirst().step();
+        var position = new Value.OfLong(start.commit().position().value());
+        int id = ChangeColumns.POSITION.id();
+        // With a test for null it names no start, so entries that a namesake lost in that commit do not fail it.
+        return Filter.or(
+                new Filter.IsNull(id),
+                Filter.above(id, position, false),
+                Filter.and(
+                        Filter.equal(id, position),
+                        Filter.above(ChangeColumns.SEQUENCE.id(), new Value.OfLong(start.sequence()), true)));
+    }
 
-private static List<List<Value>> changes(Snapshot mirror, TableSchema table, List<Integer> values, Filter filter) {
+    private static List<List<Value>> changes(Snapshot mirror, TableSchema table, List<Integer> values, Filter filter) {
         List<Integer> columns = new ArrayList<>(
                 List.of(ChangeColumns.POSITION.id(), ChangeColumns.SEQUENCE.id(), ChangeColumns.OPERATION.id()));
         columns.addAll(values);
-        List<List<Value>> changes =
-                read(mirror, new ScanRequest(table.id(), true, columns, filter, null, List.of()));
+        List<List<Value>> changes = read(mirror, new ScanRequest(table.id(), true, columns, filter, null, List.of()));
         changes.sort(Comparator.<List<Value>>comparingLong(change -> number(change.get(0)))
                 .thenComparingLong(change -> number(change.get(1))));
         return changes;

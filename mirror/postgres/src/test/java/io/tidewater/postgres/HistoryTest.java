@@ -1,6 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.table.schema.SkippedPositions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,9 +20,9 @@ import io.tidewater.postgres.history.Primaries;
 import io.tidewater.postgres.history.Trace;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestNodes;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -229,18 +228,15 @@ class HistoryTest {
     }
 
     @Test
-    void soDoesAQueryNodeThatRemembersMoreThanTheClockAllowsHoweverLateItStarts(@TempDir Path folder) throws Exception { restoreBoth(false);
-long remembered = 2 * SkippedPositions.LEAST_SHIFT;
+    void soDoesAQueryNodeThatRemembersMoreThanTheClockAllowsHoweverLateItStarts(@TempDir Path folder) throws Exception {
+        restoreBoth(false);
+        long remembered = 2 * SkippedPositions.LEAST_SHIFT;
         long history = rig.history();
         NodeSpec query = TestNodes.onLoopback(Role.QUERY, 1, folder).getFirst();
         rig.addNode(query);
         rig.startCapture();
         Eventually.until("capture goes on without it", () -> rig.report().serving());
-        byte[] report = Json.text(new NodeReport(
-                        false,
-                        false,
-                        List.of(),
-                        Map.of(Gauges.HIGHEST_POSITION, remembered)))
+        byte[] report = Json.text(new NodeReport(false, false, List.of(), Map.of(Gauges.HIGHEST_POSITION, remembered)))
                 .getBytes(UTF_8);
         HttpServer admin =
                 HttpServer.create(new InetSocketAddress(query.host(), query.adminPort()), 0, "/", exchange -> {
@@ -257,45 +253,64 @@ long remembered = 2 * SkippedPositions.LEAST_SHIFT;
         try {
             Eventually.until("the new copy is published", () -> rig.history() != history);
         } finally {
-            admin.stop(0); }
+            admin.stop(0);
+        }
 
-assertThat(rig.assertMirrored().position().value()).isGreaterThan(remembered);
+        assertThat(rig.assertMirrored().position().value()).isGreaterThan(remembered);
     }
 
     @Test
     void positionsGoOnRisingWhenEverythingIsTakenBackToOneMoment() throws Exception {
-Snapshot old = restoreBoth(false);
-long restored = rig.published().position().value();
+        Snapshot old = restoreBoth(false);
+        long restored = rig.published().position().value();
 
-assertFirstPositionIsPast(old);
+        assertFirstPositionIsPast(old);
 
-Snapshot now = rig.assertMirrored();
-assertThatThrownBy(() -> FeedReplay.countAfter(now, MirrorRig.table(now, "t"), old.position().value())).hasMessageContaining("lost in a restore");
-assertThat(FeedReplay.countAfter(now, MirrorRig.table(now, "t"), restored)).isOne(); }
+        Snapshot now = rig.assertMirrored();
+        assertThatThrownBy(() -> FeedReplay.countAfter(
+                        now, MirrorRig.table(now, "t"), old.position().value()))
+                .hasMessageContaining("lost in a restore");
+        assertThat(FeedReplay.countAfter(now, MirrorRig.table(now, "t"), restored))
+                .isOne();
+    }
 
-@Test
-void aRestartSkipsPositionsButNeedsNoCopyAndLosesNoEntry() throws Exception {
-Snapshot before = rig.settled();
-for (int restart = 1; restart <= 2; restart++) {
- rig.stopCapture();
- rig.sql("DELETE FROM t WHERE id = " + restart);
- long written = rig.endOfLog();
- primary.stop(); primary.start(); rig.reconnect();
- // This capture leaves its shift in the database, and publishes nothing.
- rig.store.follow((verb, key) -> verb == FaultyStore.Verb.CREATE && key.startsWith("postgres/catalog/") ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE);
- rig.startCapture();
- Eventually.until("capture has seen the server", () -> holds("(%s.history() ->> 'server_start')::timestamptz = pg_postmaster_start_time()".formatted(mirror)));
- rig.stopCapture();
- rig.store.follow((_, _) -> FaultyStore.Fault.NONE);
- rig.startCapture();
- Eventually.until("the commit is published", () -> { Snapshot now = rig.published(); return SkippedPositions.of(now.database()).includes(now.position().value(), written); });
+    @Test
+    void aRestartSkipsPositionsButNeedsNoCopyAndLosesNoEntry() throws Exception {
+        Snapshot before = rig.settled();
+        for (int restart = 1; restart <= 2; restart++) {
+            rig.stopCapture();
+            rig.sql("DELETE FROM t WHERE id = " + restart);
+            long written = rig.endOfLog();
+            primary.stop();
+            primary.start();
+            rig.reconnect();
+            // This capture leaves its shift in the database, and publishes nothing.
+            rig.store.follow((verb, key) -> verb == FaultyStore.Verb.CREATE && key.startsWith("postgres/catalog/")
+                    ? FaultyStore.Fault.REFUSED
+                    : FaultyStore.Fault.NONE);
+            rig.startCapture();
+            Eventually.until(
+                    "capture has seen the server",
+                    () -> holds("(%s.history() ->> 'server_start')::timestamptz = pg_postmaster_start_time()"
+                            .formatted(mirror)));
+            rig.stopCapture();
+            rig.store.follow((_, _) -> FaultyStore.Fault.NONE);
+            rig.startCapture();
+            Eventually.until("the commit is published", () -> {
+                Snapshot now = rig.published();
+                return SkippedPositions.of(now.database())
+                        .includes(now.position().value(), written);
+            });
 
- Snapshot now = rig.published();
- assertThat(now.tables()).isEqualTo(before.tables());
- assertThat(SkippedPositions.of(now.database()).skips()).hasSize(restart);
- assertThat(FeedReplay.countAfter(now, MirrorRig.table(now, "t"), before.position().value())).isEqualTo(restart);
- rig.assertMirrored();
-} }
+            Snapshot now = rig.published();
+            assertThat(now.tables()).isEqualTo(before.tables());
+            assertThat(SkippedPositions.of(now.database()).skips()).hasSize(restart);
+            assertThat(FeedReplay.countAfter(
+                            now, MirrorRig.table(now, "t"), before.position().value()))
+                    .isEqualTo(restart);
+            rig.assertMirrored();
+        }
+    }
 
     /** Leaves capture down, and returns the mirror from before. */
     private Snapshot restoreBoth(boolean keepsFolder) throws Exception {
@@ -322,16 +337,20 @@ for (int restart = 1; restart <= 2; restart++) {
         return old;
     }
 
-    private void assertPositionsRise(Snapshot old) { assertFirstPositionIsPast(old);
-assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isGreaterThan(MirrorRig.table(old, "t").id()); }
+    private void assertPositionsRise(Snapshot old) {
+        assertFirstPositionIsPast(old);
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())
+                .isGreaterThan(MirrorRig.table(old, "t").id());
+    }
 
-private void assertFirstPositionIsPast(Snapshot old) {
+    private void assertFirstPositionIsPast(Snapshot old) {
         Position restored = rig.published().position();
         rig.startCapture();
         rig.sql("DELETE FROM t WHERE id = 1");
 
         Eventually.until("capture publishes", () -> rig.published().position().isAfter(restored));
-        assertThat(rig.published().position()).as("the first new position").isGreaterThan(old.position()); }
+        assertThat(rig.published().position()).as("the first new position").isGreaterThan(old.position());
+    }
 
     /** After a cold backup the same oids are handed out again. The early copies are made while the database lacks the pattern. */
     @Test

@@ -62,13 +62,8 @@ final class QueryNodes {
         var self = new Member(host.name(), host.newId(), machine.toString(), 0, List.of(machine));
         var peering = new MirrorFollower.Peering(
                 self, peers.connect(host), random.nextDouble() < plan.seatShare(), plan.queryNodes() > 1);
-        
-        var follower = new MirrorFollower(
-                host,
-                store,
-                RunPlan.MIRROR,
-                plan.query(),
-                Optional.of(peering));
+
+        var follower = new MirrorFollower(host, store, RunPlan.MIRROR, plan.query(), Optional.of(peering));
         var process = new QueryProcess(host, self, follower);
         latest.put(host.name(), process);
         all.add(process);

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param threaded whether tasks that the nodes hand to executors run as actors of their own
  * @param meanGap between the faults that strike whole processes
- 
+ *
  * @param seatShare of the query processes that want to be members. With none, all reads go by the store's head.
  */
 record RunPlan(
@@ -28,7 +28,7 @@ record RunPlan(
         double stallShare,
         Duration meanGap,
         Duration traffic,
-        
+
         int queryNodes,
         double seatShare) {
     static final UUID MIRROR = new UUID(1, 1);
@@ -67,7 +67,6 @@ record RunPlan(
                 pick(random, 0, 2, 10) / 1000.0,
                 Duration.ofSeconds(pick(random, 2, 4, 12)),
                 Duration.ofSeconds(pick(random, 5, 5, 10, 25)),
-                
                 pick(random, 1, 2, 2, 2, 3, 4),
                 pick(random, 0, 50, 100, 100, 100, 100) / 100.0);
     }
@@ -77,7 +76,8 @@ record RunPlan(
                 .withPurgeWithin(changesRetention.multipliedBy(2));
     }
 
-    FollowerOptions query() { return FollowerOptions.inMemory(queryCacheBytes, tablesRetention);
+    FollowerOptions query() {
+        return FollowerOptions.inMemory(queryCacheBytes, tablesRetention);
     }
 
     private static int pick(RandomGenerator random, int... choices) {

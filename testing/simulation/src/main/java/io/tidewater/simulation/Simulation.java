@@ -270,7 +270,7 @@ public final class Simulation {
         garbage.removeIf(
                 key -> key.startsWith("floors/") || key.startsWith("control/") || key.startsWith(MembershipLog.PREFIX));
         garbage.removeAll(ledger.needed());
-        
+
         requireWithin(
                 TIDY,
                 Promise.TIDY,

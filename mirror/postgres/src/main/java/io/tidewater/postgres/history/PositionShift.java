@@ -1,8 +1,8 @@
 package io.tidewater.postgres.history;
 
-import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.base.HighestPosition;
 import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -38,18 +38,22 @@ public final class PositionShift {
                         place + Math.max(kept, last.positionShift()),
                         last.position() + (mayBeRestored ? mostLogSince(last.commitTime(), link) : 0)))
                 .orElseGet(() -> place + kept + (mayBeRestored ? mostLogSince(earlierStart(link), link) : 0));
-        return lifted((start < highest ? highest + MARGIN : start) - place); }
+        return lifted((start < highest ? highest + MARGIN : start) - place);
+    }
 
-/**
- * For going on from the last published commit. If everything went back to one moment, that looks like a restart, so the
- * positions that a lost history could have reached are skipped either way.
- */
-public static long after(Bookmark last, SourceConnection link, boolean mayBeRestored) {
-long skipping = last.positionShift() + (mayBeRestored ? mostLogSince(last.commitTime(), link) : 0);
-long shift = Math.max(inDatabase(link), skipping);
-return shift == last.positionShift() ? shift : lifted(shift); }
+    /**
+     * For going on from the last published commit. If everything went back to one moment, that looks like a restart, so the
+     * positions that a lost history could have reached are skipped either way.
+     */
+    public static long after(Bookmark last, SourceConnection link, boolean mayBeRestored) {
+        long skipping = last.positionShift() + (mayBeRestored ? mostLogSince(last.commitTime(), link) : 0);
+        long shift = Math.max(inDatabase(link), skipping);
+        return shift == last.positionShift() ? shift : lifted(shift);
+    }
 
-private static long lifted(long shift) { return shift > 0 && shift < SkippedPositions.LEAST_SHIFT ? SkippedPositions.LEAST_SHIFT + shift : shift; }
+    private static long lifted(long shift) {
+        return shift > 0 && shift < SkippedPositions.LEAST_SHIFT ? SkippedPositions.LEAST_SHIFT + shift : shift;
+    }
 
     /** When the server that capture last read had started, which was before any backup of its trace. Zero if it is this one. */
     private static long earlierStart(SourceConnection link) {

@@ -66,7 +66,7 @@ final class SessionReads {
     private @Nullable Pinned pinned;
     private long lastPosition = -1;
     private Optional<ReadOptions.OwnWrite> ownWrite = Optional.empty();
-private int movesLeft;
+    private int movesLeft;
 
     SessionReads(Mirror mirror, Database database, Client client, Environment environment, Duration retention) {
         this.mirror = mirror;
@@ -104,8 +104,7 @@ private int movesLeft;
         return pinned != null
                 ? Optional.of(pinned.snapshot())
                 : mirror.latest(database)
-                        .filter(latest ->
-                                ownWrite().stream().allMatch(write -> write.isSurelyIn(latest)));
+                        .filter(latest -> ownWrite().stream().allMatch(write -> write.isSurelyIn(latest)));
     }
 
     /** The snapshot that a read would see now. It does not fix the position of a transaction. */
@@ -204,13 +203,19 @@ private int movesLeft;
                 new Position(Math.max(lastPosition, 0)),
                 staleness.isZero() ? null : staleness,
                 settings.getBoolean(WHEN_CUT_OFF),
-                this::checkWanted, ownWrite()); }
+                this::checkWanted,
+                ownWrite());
+    }
 
-private Optional<ReadOptions.OwnWrite> ownWrite() {
-long position = client.settings().getLong(MIN_POSITION);
-if (ownWrite.map(ReadOptions.OwnWrite::position).orElse(0L) != position) {
- ownWrite = position == 0 ? Optional.empty() : Optional.of(new ReadOptions.OwnWrite(position, environment.nanoTime())); }
-return ownWrite; }
+    private Optional<ReadOptions.OwnWrite> ownWrite() {
+        long position = client.settings().getLong(MIN_POSITION);
+        if (ownWrite.map(ReadOptions.OwnWrite::position).orElse(0L) != position) {
+            ownWrite = position == 0
+                    ? Optional.empty()
+                    : Optional.of(new ReadOptions.OwnWrite(position, environment.nanoTime()));
+        }
+        return ownWrite;
+    }
 
     /** Throws if the statement has been cancelled or its client has gone. Any thread may call this. */
     void checkWanted() {
@@ -228,7 +233,8 @@ return ownWrite; }
 
     private void checkStillValid(Pinned read) {
         checkAge(read.sinceNanos());
-        if (!ownWrite().equals(read.awaited()) && !ownWrite().stream().allMatch(write -> write.isSurelyIn(read.snapshot()))) {
+        if (!ownWrite().equals(read.awaited())
+                && !ownWrite().stream().allMatch(write -> write.isSurelyIn(read.snapshot()))) {
             throw new PgException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "this transaction reads at position %d, which is before %s"

@@ -43,12 +43,13 @@ public record SkippedPositions(long shift, List<Skip> skips) {
     }
 
     /**
- * Whether a read at a position is sure to hold the commit that a writer knows by a number. That may be a place in the
- * log, as positions were before the first skip, or a position that the commit would have had without a skip.
- */
-public boolean includes(long position, long written) {
-boolean unshifted = written > 0 && written < LEAST_SHIFT && shift >= LEAST_SHIFT;
-return unshifted ? position - shift >= written : position >= written && !contains(written); }
+     * Whether a read at a position is sure to hold the commit that a writer knows by a number. That may be a place in the
+     * log, as positions were before the first skip, or a position that the commit would have had without a skip.
+     */
+    public boolean includes(long position, long written) {
+        boolean unshifted = written > 0 && written < LEAST_SHIFT && shift >= LEAST_SHIFT;
+        return unshifted ? position - shift >= written : position >= written && !contains(written);
+    }
 
     /** Too many are shortened by joining the oldest two. */
     public SkippedPositions plus(Skip skip) {

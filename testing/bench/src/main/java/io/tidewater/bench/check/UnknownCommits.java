@@ -4,7 +4,6 @@ import io.tidewater.bench.Sql;
 import io.tidewater.bench.kestrel.Commit;
 import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.Ledger;
-import io.tidewater.bench.kestrel.Micros;
 import io.tidewater.bench.kestrel.Writers;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,14 +18,13 @@ public final class UnknownCommits {
     public static void resolve(Connection live, Writers writers, Facts facts) throws SQLException {
         Ledger ledger = writers.ledger();
         Map<List<Object>, Integer> wanted = new HashMap<>();
-        long earliest = Long.MAX_VALUE;
+
         for (int ticket : writers.unknown()) {
             Commit commit = ledger.commit(ticket);
             // A delete carries its key alone, and a shipment is cancelled once at most.
             wanted.put(
                     List.of(facts.key(commit.shipment()), commit.kind() == Commit.Kind.CANCEL ? "NULL" : commit.time()),
                     ticket);
-            earliest = Math.min(earliest, ledger.due(ticket));
         }
         if (wanted.isEmpty()) {
             return;
@@ -35,9 +33,8 @@ public final class UnknownCommits {
                 facts.keyType(), wanted.keySet().stream().map(List::getFirst).toArray());
         for (List<Object> change : Sql.rows(
                 live,
-                "SELECT shipment_id, updated_at, _position FROM \"shipments$changes\" WHERE shipment_id = ANY(?) AND _commit_time > ?",
-                keys,
-                Micros.time(earliest - 10 * Micros.SECOND))) {
+                "SELECT shipment_id, updated_at, _position FROM \"shipments$changes\" WHERE shipment_id = ANY(?)",
+                keys)) {
             Integer ticket = wanted.get(change.subList(0, 2));
             if (ticket != null) {
                 ledger.place(ticket, (Long) change.getLast());

@@ -150,32 +150,41 @@ class FeedHistoryIT {
     }
 
     @Test
-void writersReadTheirWritesAcrossARestartOfEverything() throws SQLException {
-change("CREATE TABLE notes (id int PRIMARY KEY)");
-long last = position();
-cluster.run("down").succeeded();
-String lsn = "SELECT pg_current_wal_insert_lsn() - '0/0'";
-long unpublished;
-try (Connection source = cluster.source()) { update(source, "INSERT INTO notes VALUES (0)"); unpublished = Long.parseLong(rows(source, lsn).getFirst()); }
-postgres.stop(); postgres.start();
-cluster.run("up").succeeded();
+    void writersReadTheirWritesAcrossARestartOfEverything() throws SQLException {
+        change("CREATE TABLE notes (id int PRIMARY KEY)");
+        long last = position();
+        cluster.run("down").succeeded();
+        String lsn = "SELECT pg_current_wal_insert_lsn() - '0/0'";
+        long unpublished;
+        try (Connection source = cluster.source()) {
+            update(source, "INSERT INTO notes VALUES (0)");
+            unpublished = Long.parseLong(rows(source, lsn).getFirst());
+        }
+        postgres.stop();
+        postgres.start();
+        cluster.run("up").succeeded();
 
-try (Connection source = cluster.source(); Connection live = cluster.mirror("live")) {
- update(live, "SET statement_timeout = '60s'; SET tidewater.min_position = " + unpublished);
- assertThat(rows(live, "TABLE notes")).containsExactly("0");
- for (int id = 1; id <= 5; id++) {
-  update(source, "INSERT INTO notes VALUES (%d)".formatted(id));
-  update(live, "SET tidewater.min_position = " + rows(source, lsn).getFirst());
-  assertThat(rows(live, "SELECT max(id) FROM notes")).containsExactly(Integer.toString(id)); }
- // A number that the log will not reach, as from a lost history, waits only for what has been committed so far.
- update(source, "DELETE FROM notes");
- update(live, "SET tidewater.min_position = " + (unpublished + (1L << 30)));
- assertThat(rows(live, "TABLE notes")).isEmpty(); }
-assertThat(after("notes", last)).hasSize(12);
-assertThat(after("notes", unpublished + (1L << 30))).containsExactly(MISSED);
-cluster.run("verify").succeeded(); }
+        try (Connection source = cluster.source();
+                Connection live = cluster.mirror("live")) {
+            update(live, "SET statement_timeout = '60s'; SET tidewater.min_position = " + unpublished);
+            assertThat(rows(live, "TABLE notes")).containsExactly("0");
+            for (int id = 1; id <= 5; id++) {
+                update(source, "INSERT INTO notes VALUES (%d)".formatted(id));
+                update(live, "SET tidewater.min_position = " + rows(source, lsn).getFirst());
+                assertThat(rows(live, "SELECT max(id) FROM notes")).containsExactly(Integer.toString(id));
+            }
+            // A number that the log will not reach, as from a lost history, waits only for what has been committed so
+            // far.
+            update(source, "DELETE FROM notes");
+            update(live, "SET tidewater.min_position = " + (unpublished + (1L << 30)));
+            assertThat(rows(live, "TABLE notes")).isEmpty();
+        }
+        assertThat(after("notes", last)).hasSize(12);
+        assertThat(after("notes", unpublished + (1L << 30))).containsExactly(MISSED);
+        cluster.run("verify").succeeded();
+    }
 
-private static List<String> after(String table, long position) throws SQLException {
+    private static List<String> after(String table, long position) throws SQLException {
         return read(
                 "live",
                 "SELECT concat_ws(' ', _op, id) FROM \"%s$changes\" WHERE _position > %d ORDER BY _position, _sequence"

@@ -21,21 +21,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 
 /**
  * The store, with a check of the promises after every write to it. It knows each chain's true history, which is the first
  * entry ever created in each slot, whatever the nodes believe.
  */
 public final class Ledger implements ObjectStore {
-    
 
     private final MemoryStore store = new MemoryStore();
     private final Source source;
@@ -97,8 +92,6 @@ public final class Ledger implements ObjectStore {
         needed.addAll(state.checkpoint().objects());
         return needed;
     }
-
-    
 
     /** A node may be behind, but the entry that it takes for the last must be in the true history. */
     public void checkBelief(MirrorState believed) {
