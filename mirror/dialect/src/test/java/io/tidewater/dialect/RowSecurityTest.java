@@ -49,7 +49,10 @@ class RowSecurityTest {
                 ALTER TABLE many ADD PRIMARY KEY (id);
                 CREATE TABLE baits AS SELECT id, CASE org WHEN 1 THEN '7' ELSE 'hidden' END AS txt, CASE org WHEN 1 THEN 70 ELSE -1 END AS n FROM orders;
                 ALTER TABLE baits ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON baits USING (id IN (SELECT id FROM orders));
-                GRANT SELECT ON many, baits TO PUBLIC; ANALYZE""");
+                CREATE TABLE uses AS SELECT m.id, m.parent FROM many m JOIN baits b ON b.id = m.parent WHERE n > 0; ALTER TABLE uses ADD PRIMARY KEY (id);
+                CREATE TABLE used AS TABLE baits; ALTER TABLE used ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY p ON used USING (id IN (SELECT parent FROM uses));
+                GRANT SELECT ON many, baits, uses, used TO PUBLIC; ANALYZE""");
         mirror = new DuckDbMirror(postgres);
         catalog = server.connect("tenants");
         Corpus.execute(catalog, "SET search_path = ''");
@@ -172,6 +175,13 @@ class RowSecurityTest {
             })
     void aFunctionAboveAJoinSeesNoHiddenRow(String query) throws SQLException {
         assertSame(under(Map.of("orders", BY_ORG, "lines", BY_ORDER)), query);
+    }
+
+    /** The same where the child is the smaller side of the join that stands for its policy. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(b.txt::int)", "max(to_date(b.txt, 'MM'))", "max(chr(b.n))", "max(sqrt(b.n))", "max(b.txt::numeric)", "max(ln(b.n))"})
+    void aFunctionAboveTheJoinToAParentSeesNoHiddenChild(String total) throws SQLException {
+        assertSame(under(Map.of()), "SELECT %s FROM uses u JOIN used b ON b.id = u.parent".formatted(total));
     }
 
     @Test

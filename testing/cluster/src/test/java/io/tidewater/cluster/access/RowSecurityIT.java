@@ -1,0 +1,202 @@
+package io.tidewater.cluster.access;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static io.tidewater.testkit.tenants.TenantQueries.ask;
+import static io.tidewater.testkit.tenants.TenantQueries.essence;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Probe;
+import io.tidewater.testkit.tenants.Tenant;
+import io.tidewater.testkit.tenants.TenantQueries;
+import io.tidewater.testkit.tenants.TenantSchema;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Many tenants take turns on one connection, and each gets what PostgreSQL gives it, on every route. */
+class RowSecurityIT {
+    private static final List<Tenant> SHOPS = Stream.of("1", "2", "3")
+            .map(shop -> new Tenant("alice", Map.of("app.shop", shop)))
+            .toList();
+
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static Connection source;
+    private static Connection pool;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(18, "jit = off");
+        source = postgres.connect("postgres");
+        update(source, String.join(";", TenantSchema.ROLES, TenantSchema.TABLES, TenantSchema.FUNCTIONS));
+        // Only shop 1 has texts that are numbers.
+        update(source, """
+                CREATE ROLE pool LOGIN NOINHERIT IN ROLE alice, bob, carl, boss, keeper;
+                CREATE TABLE sales (id int PRIMARY KEY, shop int, txt text);
+                INSERT INTO sales SELECT i, 1 + i % 3, CASE WHEN i % 3 = 0 THEN '7' ELSE 'hidden' END FROM generate_series(1, 60) i;
+                CREATE TABLE items (id int PRIMARY KEY, sale int, txt text, n int GENERATED ALWAYS AS (txt::int) VIRTUAL);
+                INSERT INTO items SELECT id, id, txt FROM sales;
+                CREATE TABLE many AS SELECT i AS id, 1 + i % 60 AS item FROM generate_series(1, 20000) i;
+                ALTER TABLE sales ENABLE ROW LEVEL SECURITY; ALTER TABLE items ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON sales USING (shop = current_setting('app.shop')::int);
+                CREATE POLICY own ON items USING (EXISTS (SELECT FROM sales s WHERE s.id = sale));
+                GRANT SELECT ON sales, items, many TO alice; ANALYZE""");
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster.awaitPostgres();
+        URI url = URI.create(cluster.run("user add pool", "--as-source")
+                .succeeded()
+                .out()
+                .replaceFirst("(?s).*TIDEWATER_LIVE_URL='?([^'\\s]+).*", "$1"));
+        String[] login = url.getUserInfo().split(":", 2);
+        pool = DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d/live".formatted(url.getHost(), url.getPort()), login[0], login[1]);
+    }
+
+    @AfterAll
+    static void down() throws IOException, SQLException {
+        try (TestPostgres _ = postgres;
+                TestCluster _ = cluster;
+                Connection _ = source) {
+            pool.close();
+        }
+    }
+
+    /** {@code -Dseeds=1000} runs more. */
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 6));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void drawnPoliciesRolesAndQueriesGetPostgresAnswers(long seed) throws SQLException {
+        var random = new Random(seed * 104_729);
+        String rules = TenantSchema.rules(random, true);
+        update(source, rules);
+        cluster.awaitPostgres();
+        List<Tenant> tenants = Stream.generate(() -> Tenant.drawn(random)).limit(4).toList();
+        for (Tenant author : tenants) {
+            var queries = new TenantQueries(random, source, author);
+            for (int i = 0; i < 10; i++) {
+                String sql = queries.next();
+                // The others leave their translations and results behind, and may spring the author's traps.
+                for (Tenant tenant : Stream.concat(tenants.stream(), Stream.of(author)).toList()) {
+                    Answer answer = ask(pool, tenant, sql);
+                    if (tenant.equals(author) || !TenantQueries.hasTrap(sql)) {
+                        assertThat(essence(answer))
+                                .as("%s%nas %s under%n%s", sql, tenant, rules)
+                                .isEqualTo(essence(ask(source, tenant, sql)));
+                    }
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(txt::int) FROM sales",
+                "SELECT sum(txt::int) FROM items",
+                "SELECT sum(i.txt::int) FROM sales s JOIN items i ON i.sale = s.id"
+            })
+    void oneShapeServesAllTenantsAndKeepsEachOnesErrors(String sql) {
+        Eventually.until("a shape answers", () -> {
+            long before = total("maintained_answers_total");
+            for (int i = 0; i < 10; i++) {
+                // A result that is kept would spare the shape.
+                var _ = Answer.of(source, Probe.of("UPDATE sales SET shop = shop WHERE id = 3 RETURNING id"));
+                assertThat(essence(ask(pool, SHOPS.getFirst(), sql)))
+                        .isEqualTo(essence(ask(source, SHOPS.getFirst(), sql)));
+                assertThat(ask(pool, SHOPS.getLast(), sql)).isInstanceOf(Answer.Failure.class);
+            }
+            return total("maintained_answers_total") > before;
+        });
+    }
+
+    @Test
+    void aKeyLookupFindsOnlyTheTenantsRow() {
+        String sql = "SELECT txt FROM items WHERE id = 4";
+        long before = total("key_lookups_total");
+
+        assertThat(SHOPS.stream().map(shop -> essence(ask(pool, shop, sql))))
+                .containsExactly(List.of(), List.of("[hidden]"), List.of());
+        Eventually.until("they were lookups", () -> total("key_lookups_total") >= before + SHOPS.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(n) FROM items",
+                "SELECT count(*) FROM items WHERE n > 0",
+                "SELECT sum(i.txt::int), count(*) OVER () FROM many m JOIN items i ON i.id = m.item",
+                "SELECT string_agg(to_date(i.txt, 'MM')::text, '') FROM many m JOIN items i ON i.id = m.item",
+                "SELECT stddev(i.txt::int) FROM many m JOIN items i ON i.id = m.item JOIN sales s ON s.id = i.sale",
+                "SELECT stddev(i.txt::int) FROM items i JOIN sales s ON s.id = i.sale JOIN many m ON m.item = s.id"
+            })
+    void nothingIsComputedForAHiddenRow(String sql) {
+        assertThat(ask(pool, SHOPS.getFirst(), sql)).isInstanceOf(Answer.Table.class);
+    }
+
+    @Test
+    void copyAndCursorsGiveOnlyTheTenantsRows() throws SQLException, IOException {
+        var copied = new StringWriter();
+        update(pool, SHOPS.getFirst().begin());
+        try {
+            pool.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY items (txt) TO STDOUT", copied);
+            update(pool, "DECLARE c CURSOR FOR SELECT id FROM items ORDER BY id");
+            assertThat(rows(pool, "FETCH 2 FROM c")).containsExactly("3", "6");
+            assertThat(rows(pool, "FETCH ALL FROM c")).hasSize(18);
+        } finally {
+            update(pool, "COMMIT");
+        }
+        assertThat(copied.toString()).isEqualTo("7\n".repeat(20));
+    }
+
+    @Test
+    void explainTellsNothingOfHiddenRows() {
+        List<List<String>> plans = Stream.of("hidden", "absent")
+                .map(text -> essence(ask(
+                                pool,
+                                SHOPS.getFirst(),
+                                "EXPLAIN ANALYZE SELECT id FROM items WHERE txt = '%s'".formatted(text)))
+                        .stream()
+                        .map(line -> line.replaceAll("position \\d+|Time: [\\d.]+", ""))
+                        .toList())
+                .toList();
+
+        assertThat(plans.getFirst())
+                .isEqualTo(plans.getLast())
+                .anyMatch(line -> line.contains("Filters pushed down: shop"))
+                .noneMatch(line -> line.contains("total="));
+    }
+
+    private static long total(String counter) {
+        return cluster.reports().stream()
+                .mapToLong(node -> node.gauges().getOrDefault(counter, 0).longValue())
+                .sum();
+    }
+}
