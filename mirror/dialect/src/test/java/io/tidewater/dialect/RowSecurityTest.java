@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import io.tidewater.table.filter.Filter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dialect.plan.Barrier;
@@ -193,6 +194,24 @@ class RowSecurityTest {
         Shape shape = Shape.of(alice.translate("SELECT sum(n) FROM lines").plan());
         assertThat(shape.keys()).hasSize(1);
         assertThat(shape.pinned()).isEmpty();
+    }
+
+    @Test
+    void aFilterThatRepeatsThePolicyIsTestedOnce() throws SQLException {
+        SecuredCatalog alice = under(Map.of("orders", BY_ORG));
+        Translation translation =
+                alice.translate("SELECT sum(n) FROM orders WHERE org = left(current_setting('app.orgs'), 1)::int");
+
+        assertThat(translation.bind(alice).scans().getFirst().filter()).isInstanceOf(Filter.In.class);
+        assertThat(Shape.of(translation.plan()).keys()).hasSize(1);
+    }
+
+    @Test
+    void oneShapeServesALeftJoinOfTwoTablesWithOnePolicy() throws SQLException {
+        SecuredCatalog alice = under(Map.of("orders", BY_ORG, "lines", BY_ORG));
+
+        assertThat(Shape.of(alice.translate("SELECT sum(o.n) FROM lines l LEFT JOIN orders o ON o.id = l.parent").plan()).pinned())
+                .isEmpty();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.shape;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.tidewater.dialect.shape.NoShapeException.unless;
 
 import io.tidewater.dialect.plan.Comparison;
@@ -42,6 +44,9 @@ final class ShapeReader {
     private final List<Expr> pinned = new ArrayList<>();
     private final Set<Slot> used = new HashSet<>();
 
+    /** By the operand of a key, the value of the first table that equals it in every row which a run takes. */
+    private final Map<Expr, Expr> keyed = new HashMap<>();
+
     ShapeReader(Plan.Select query, @Nullable List<Boolean> switched, @Nullable List<@Nullable Object> pinnedValues) {
         this.switched = switched;
         this.query = query;
@@ -64,7 +69,7 @@ final class ShapeReader {
     }
 
     Shape read() {
-        List<Expr> conditions = sources.where.stream().flatMap(this::switched).toList();
+        List<Expr> conditions = withEachKeyOnce(sources.where.stream().flatMap(this::switched).toList());
         List<Test> tests = conditions.stream().flatMap(ShapeReader::test).toList();
         List<Test> equalities = Stream.concat(
                         tests.stream().filter(test -> test.comparison == Comparison.EQUAL),
@@ -85,6 +90,10 @@ final class ShapeReader {
                 .map(test -> new Shape.Key(
                         ofRow(test.value), test.operand, test.operand.type().is(Kind.ARRAY)))
                 .toList();
+        keys.stream()
+                .filter(key -> !key.listed() && first.slots().containsAll(key.value().slots()))
+                .filter(key -> key.value().type().equals(key.operand().type()))
+                .forEach(key -> keyed.putIfAbsent(key.operand(), key.value()));
         Optional<Shape.Window> window = bounds.stream()
                 .findFirst()
                 .map(any -> new Shape.Window(
@@ -138,6 +147,21 @@ final class ShapeReader {
                 finishing(table.getFirst().used(), List.of(cut)),
                 switches,
                 pinned);
+    }
+
+    /** Where a query repeats a policy's filter, the two operands are compared with each other, and the rows with one. */
+    private static List<Expr> withEachKeyOnce(List<Expr> conditions) {
+        Map<Expr, Expr> operands = new HashMap<>();
+        List<Expr> kept = new ArrayList<>();
+        for (Expr condition : conditions) {
+            kept.add(test(condition)
+                    .filter(test -> test.comparison == Comparison.EQUAL && Shape.isComparedAsIs(test.value.type()))
+                    .findFirst()
+                    .flatMap(test -> Optional.ofNullable(operands.putIfAbsent(test.value, test.operand))
+                            .map(earlier -> Comparison.EQUAL.apply(earlier, test.operand)))
+                    .orElse(condition));
+        }
+        return kept;
     }
 
     /** Notes the switches of a condition, such as {@code $1 IS NULL OR a = $1}. Once they are set, it gives what is left. */
@@ -245,7 +269,12 @@ final class ShapeReader {
                 List.of(),
                 own.stream().map(this::pin).toList(),
                 table.keyFrom(),
-                table.outer().map(outer -> outer.stream().map(this::ofRow).toList()));
+                table.outer().map(outer -> outer.stream().map(this::byKeys).map(this::ofRow).toList()));
+    }
+
+    /** A left join to a table with the first one's policy would otherwise need a shape for each tenant. */
+    private Expr byKeys(Expr value) {
+        return keyed.containsKey(value) ? keyed.get(value) : value.map(this::byKeys);
     }
 
     private List<Shape.Table> withUsed(List<Shape.Table> tables) {

@@ -57,8 +57,8 @@ class RowSecurityIT {
         // Only shop 1 has texts that are numbers.
         update(source, """
                 CREATE ROLE pool LOGIN NOINHERIT IN ROLE alice, bob, carl, boss, keeper;
-                CREATE TABLE sales (id int PRIMARY KEY, shop int, txt text);
-                INSERT INTO sales SELECT i, 1 + i % 3, CASE WHEN i % 3 = 0 THEN '7' ELSE 'hidden' END FROM generate_series(1, 60) i;
+                CREATE TABLE sales (id int PRIMARY KEY, shop int, txt text, next int);
+                INSERT INTO sales SELECT i, 1 + i % 3, CASE WHEN i % 3 = 0 THEN '7' ELSE 'hidden' END, i + i % 4 FROM generate_series(1, 60) i;
                 CREATE TABLE items (id int PRIMARY KEY, sale int, txt text, n int GENERATED ALWAYS AS (txt::int) VIRTUAL);
                 INSERT INTO items SELECT id, id, txt FROM sales;
                 CREATE TABLE many AS SELECT i AS id, 1 + i % 60 AS item FROM generate_series(1, 20000) i;
@@ -121,6 +121,8 @@ class RowSecurityIT {
             strings = {
                 "SELECT sum(txt::int) FROM sales",
                 "SELECT sum(txt::int) FROM items",
+                "SELECT sum(s.txt::int), count(t.id) FROM sales s LEFT JOIN sales t ON t.id = s.next",
+                "SELECT sum(txt::int) FROM sales WHERE shop = current_setting('app.shop')::int8::int",
                 "SELECT sum(i.txt::int) FROM sales s JOIN items i ON i.sale = s.id"
             })
     void oneShapeServesAllTenantsAndKeepsEachOnesErrors(String sql) {
