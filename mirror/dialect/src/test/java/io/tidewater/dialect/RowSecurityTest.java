@@ -130,6 +130,15 @@ class RowSecurityTest {
     }
 
     @Test
+    void aChildsPolicyVanishesThoughItsParentsCouldFail() throws SQLException {
+        SecuredCatalog alice = under(Map.of("orders", "lower(owner) = current_user", "lines", BY_ORDER));
+        String query = "SELECT sum(l.n) FROM orders o JOIN lines l ON l.parent = o.id";
+
+        assertThat(alice.translate(query).scans()).hasSize(2);
+        assertSame(alice, query);
+    }
+
+    @Test
     void aConditionThatCanFailWaitsForTheJoinThatStandsForThePolicy() throws SQLException {
         SecuredCatalog alice = under(Map.of("orders", BY_ORG, "lines", BY_ORDER));
         String query = "SELECT l.id FROM orders o JOIN lines l ON l.parent = o.id WHERE 1 / (l.id - 2) >= 0";

@@ -235,6 +235,11 @@ final class CallAnalyzer {
         if (CatalogFunction.CURRENT_USER.contains(name)
                 && expressions.analysis.readers.caller() instanceof Actor.Role owner) {
             return Optional.of(new Expr.Constant(owner.name(), SqlType.of(Kind.NAME)));
+        } else if (name.equals("pg_has_role")
+                && expressions.analysis.views.isInside()
+                && !expressions.analysis.bodies.isInside()) {
+            // It goes by the source's roles, which it reads from a catalog of the mirror's own.
+            return expressions.analysis.views.unbound(name, () -> expressions.analysis.readers.asCaller(() -> defined(name, arguments)));
         } else if (!overloads.isEmpty()
                 && (expressions.analysis.views.isInside() || expressions.analysis.bodies.isInside())
                 && !CatalogFunction.IDENTIFYING.contains(name)) {

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.rewrite;
 
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
@@ -75,7 +76,7 @@ final class Exposure {
                                 Stream.of(cut.limit(), cut.offset()))
                         .flatMap(values -> values)
                         .forEach(value -> compute(value, select.from(), place));
-                rows(select.from(), select.where(), place);
+                rows(select.from(), untrusted(select), place);
             }
             case Plan.Grouping grouping -> {
                 grouping.keys().forEach(key -> used.add(key.slot()));
@@ -101,6 +102,15 @@ final class Exposure {
             }
             case Plan.Scan _ -> {}
         }
+    }
+
+    /** PostgreSQL computes a table's first policy for all of its rows, so to do that for fewer tells nothing new. */
+    private static List<Expr> untrusted(Plan.Select select) {
+        return Barrier.is(select) && select.from() instanceof Plan.Scan
+                ? select.where().stream()
+                        .filter(test -> test.contains(Expr.Subquery.class::isInstance))
+                        .toList()
+                : select.where();
     }
 
     private void rows(Plan from, List<Expr> where, Place place) {

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.shape;
 
+import io.tidewater.dialect.plan.Barrier;
 import static io.tidewater.dialect.shape.NoShapeException.unless;
 
 import io.tidewater.dialect.plan.Evaluator;
@@ -49,7 +50,7 @@ final class LookupReader {
     LookupReader(Plan.Select query) {
         selects.add(query);
         while (selects.getFirst().from() instanceof Plan.Select below
-                && below.arrangement().isCut()) {
+                && below.arrangement().isCut() && !Barrier.is(below)) {
             selects.addFirst(below);
         }
         sources = new Sources(selects.getFirst().from(), selects.getFirst().where());

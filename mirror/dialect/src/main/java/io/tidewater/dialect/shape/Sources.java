@@ -1,5 +1,6 @@
 package io.tidewater.dialect.shape;
 
+import io.tidewater.dialect.plan.Barrier;
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
@@ -124,8 +125,9 @@ final class Sources {
                 : plan;
     }
 
+    /** A barrier is too, since no error of a shape or a lookup reaches the client: the query is then scanned. */
     private static boolean isPlain(Plan.Select select) {
-        return !select.arrangement().isCut()
+        return (!select.arrangement().isCut() || Barrier.is(select))
                 && select.arrangement().distinctOn().isEmpty()
                 && select.arrangement().order().stream().allMatch(key -> Harmless.cannotFail(key.value()))
                 && select.expressions().stream()

@@ -121,6 +121,7 @@ class RowSecurityIT {
             strings = {
                 "SELECT sum(txt::int) FROM sales",
                 "SELECT sum(txt::int) FROM items",
+                "SELECT count(*) FROM items i JOIN sales s ON s.id = i.sale WHERE i.txt::int > 0",
                 "SELECT sum(s.txt::int), count(t.id) FROM sales s LEFT JOIN sales t ON t.id = s.next",
                 "SELECT sum(txt::int) FROM sales WHERE shop = current_setting('app.shop')::int8::int",
                 "SELECT sum(i.txt::int) FROM sales s JOIN items i ON i.sale = s.id"

@@ -131,7 +131,9 @@ public final class TenantSchema {
                     "org = (auth.jwt() ->> 'org')::int",
                     "org::text = (SELECT auth.jwt() ->> 'org')",
                     "org IN (SELECT auth.orgs())",
-                    "auth.is_member(org)");
+                    "auth.is_member(org)",
+                    "pg_has_role('staff', 'USAGE') OR n > 8",
+                    "pg_has_role(current_user, 'staff', 'MEMBER')");
         }
         return draw.oneOf(
                 "org = current_setting('app.org')::int",
