@@ -79,7 +79,7 @@ class RowSecurityTest {
         for (int visit = 0; visit < 4; visit++) {
             Tenant tenant = Tenant.drawn(random);
             var secured = new SecuredCatalog(catalog, mirror, tenant);
-            var queries = new TenantQueries(random, postgres, tenant);
+            var queries = new TenantQueries(random, postgres, tenant, false);
             for (int i = 0; i < 12; i++) {
                 String sql = queries.next();
                 assertThat(TenantQueries.essence(secured.answer(sql)))

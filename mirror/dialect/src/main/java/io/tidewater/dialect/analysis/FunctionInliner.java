@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.plan.Barrier;
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.plan.Aggregate;
@@ -57,7 +58,9 @@ final class FunctionInliner {
             // The engine would not run it anew for each call.
             throw FunctionCatalog.refusal(call.function(), "it calls a volatile function in a subquery or beside FROM");
         }
-        return standIns.restore(plain.collated(value));
+        // A policy has a barrier of its own, within which the function's rows should narrow the table's scan.
+        boolean hides = call.sql().definer() && !analysis.policies.areOpen();
+        return standIns.restore(plain.collated(hides ? Barrier.atSubqueries(value) : value));
     }
 
     /**

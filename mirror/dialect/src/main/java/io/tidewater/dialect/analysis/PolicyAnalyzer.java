@@ -29,15 +29,13 @@ final class PolicyAnalyzer {
     /** The tables whose policies are being analyzed. */
     private final Deque<Open> open = new ArrayDeque<>();
 
-    private boolean applied;
-
     PolicyAnalyzer(Analysis analysis) {
         this.analysis = analysis;
     }
 
-    /** Whether the statement reads any table under its policies. */
-    boolean wereApplied() {
-        return applied;
+    /** Whether a policy is being analyzed. */
+    boolean areOpen() {
+        return !open.isEmpty();
     }
 
     /** The stored rows that the present reader may see, in the same slots. */
@@ -47,7 +45,6 @@ final class PolicyAnalyzer {
             return stored;
         }
         check(table, security.get());
-        applied = true;
         open.push(new Open(table, analysis.readers.call()));
         try {
             Plan rows = stored.plan();
@@ -66,7 +63,7 @@ final class PolicyAnalyzer {
     Expr unwrapped(Expr.Subquery scalar) {
         Plan.Select query = scalar.query();
         Expr value = query.outputs().getFirst().value();
-        boolean bare = !open.isEmpty()
+        boolean bare = areOpen()
                 && query.equals(Plan.Select.of(Plan.Values.ONE_ROW, List.of(), query.outputs()))
                 && query.hasAtMostOneRow()
                 && !query.isVolatile()

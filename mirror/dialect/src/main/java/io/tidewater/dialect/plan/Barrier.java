@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A select that hides rows, by a policy or as a {@code security_barrier} view. Nothing outside it may learn of those rows,
+ * A select that hides rows, by a policy, as a {@code security_barrier} view or in a {@code SECURITY DEFINER} function. Nothing outside it may learn of those rows,
  * even by whether it fails: no expression from outside is computed within, and no scan within narrows one outside.
  *
  * <p>It has an offset of zero, across which neither DuckDB nor a pass that knows nothing of barriers moves anything.
@@ -26,6 +26,24 @@ public final class Barrier {
                 .map(slot -> new Plan.Projection(slot, slot))
                 .toList();
         return Plan.Select.of(rows, conditions, outputs).arranged(inOrder(List.of()));
+    }
+
+    /** The value, with each of its subqueries as a barrier. */
+    public static Expr atSubqueries(Expr value) {
+        if (!(value instanceof Expr.Subquery subquery)) {
+            return value.contains(Expr.Subquery.class::isInstance) ? value.map(Barrier::atSubqueries) : value;
+        }
+        Plan.Select query = subquery.query();
+        return new Expr.Subquery(
+                subquery.form(),
+                query.arrangement().offset().isNull() ? withOffset(query, OFFSET) : around(query, List.of()),
+                atSubqueries(subquery.operand()),
+                subquery.comparison());
+    }
+
+    /** Whether a limit or an offset, other than a barrier's, chooses among its rows. */
+    public static boolean cutsRows(Plan.Select select) {
+        return (is(select) ? lifted(select) : select).arrangement().isCut();
     }
 
     public static boolean is(Plan step) {
@@ -52,6 +70,11 @@ public final class Barrier {
 
     /** The same rows, open to their readers. */
     public static Plan.Select lifted(Plan.Select barrier) {
-        return barrier.arranged(barrier.arrangement().uncut());
+        return withOffset(barrier, Plan.Arrangement.NONE.offset());
+    }
+
+    private static Plan.Select withOffset(Plan.Select select, Expr offset) {
+        Plan.Arrangement old = select.arrangement();
+        return select.arranged(new Plan.Arrangement(old.distinctOn(), old.order(), old.limit(), offset, old.usual()));
     }
 }

@@ -231,7 +231,7 @@ public final class Pushdown {
                     flow.feeds(here(input), here(output.slot()));
                 }
                 if (inputs.contains(input)
-                        && (!arrangement.isCut() || Barrier.is(select))
+                        && !Barrier.cutsRows(select)
                         && (arrangement.distinctOn().isEmpty()
                                 || arrangement.distinctOn().contains(input))
                         && windows.stream()

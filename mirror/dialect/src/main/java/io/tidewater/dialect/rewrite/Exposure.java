@@ -106,7 +106,7 @@ final class Exposure {
 
     /** PostgreSQL computes a table's first policy for all of its rows, so to do that for fewer tells nothing new. */
     private static List<Expr> untrusted(Plan.Select select) {
-        return Barrier.is(select) && select.from() instanceof Plan.Scan
+        return Barrier.is(select) && select.from() instanceof Plan.Scan && Barrier.passesSlotsOn(select)
                 ? select.where().stream()
                         .filter(test -> test.contains(Expr.Subquery.class::isInstance))
                         .toList()

@@ -50,7 +50,7 @@ final class LookupReader {
     LookupReader(Plan.Select query) {
         selects.add(query);
         while (selects.getFirst().from() instanceof Plan.Select below
-                && below.arrangement().isCut() && !Barrier.is(below)) {
+                && Barrier.cutsRows(below)) {
             selects.addFirst(below);
         }
         sources = new Sources(selects.getFirst().from(), selects.getFirst().where());

@@ -127,7 +127,7 @@ final class Sources {
 
     /** A barrier is too, since no error of a shape or a lookup reaches the client: the query is then scanned. */
     private static boolean isPlain(Plan.Select select) {
-        return (!select.arrangement().isCut() || Barrier.is(select))
+        return !Barrier.cutsRows(select)
                 && select.arrangement().distinctOn().isEmpty()
                 && select.arrangement().order().stream().allMatch(key -> Harmless.cannotFail(key.value()))
                 && select.expressions().stream()

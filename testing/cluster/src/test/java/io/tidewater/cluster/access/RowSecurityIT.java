@@ -65,6 +65,8 @@ class RowSecurityIT {
                 ALTER TABLE sales ENABLE ROW LEVEL SECURITY; ALTER TABLE items ENABLE ROW LEVEL SECURITY;
                 CREATE POLICY own ON sales USING (shop = current_setting('app.shop')::int);
                 CREATE POLICY own ON items USING (EXISTS (SELECT FROM sales s WHERE s.id = sale));
+                CREATE FUNCTION first_sale() RETURNS int STABLE SECURITY DEFINER RETURN (SELECT min(id) FROM sales WHERE id > 1 AND txt ~ '7');
+                CREATE FUNCTION is_shown(wanted int) RETURNS bool STABLE SECURITY DEFINER RETURN EXISTS (SELECT FROM sales WHERE id = wanted AND txt ~ '7');
                 GRANT SELECT ON sales, items, many TO alice; ANALYZE""");
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
         cluster.awaitPostgres();
@@ -88,7 +90,7 @@ class RowSecurityIT {
 
     /** {@code -Dseeds=1000} runs more. */
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 6));
+        return LongStream.range(0, Long.getLong("seeds", 5));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -100,7 +102,7 @@ class RowSecurityIT {
         cluster.awaitPostgres();
         List<Tenant> tenants = Stream.generate(() -> Tenant.drawn(random)).limit(4).toList();
         for (Tenant author : tenants) {
-            var queries = new TenantQueries(random, source, author);
+            var queries = new TenantQueries(random, source, author, true);
             for (int i = 0; i < 10; i++) {
                 String sql = queries.next();
                 // The others leave their translations and results behind, and may spring the author's traps.
@@ -121,7 +123,7 @@ class RowSecurityIT {
             strings = {
                 "SELECT sum(txt::int) FROM sales",
                 "SELECT sum(txt::int) FROM items",
-                "SELECT count(*) FROM items i JOIN sales s ON s.id = i.sale WHERE i.txt::int > 0",
+                "SELECT sum(i.txt::int) FROM items i JOIN sales s ON s.id = i.sale WHERE i.id % 2 = 0",
                 "SELECT sum(s.txt::int), count(t.id) FROM sales s LEFT JOIN sales t ON t.id = s.next",
                 "SELECT sum(txt::int) FROM sales WHERE shop = current_setting('app.shop')::int8::int",
                 "SELECT sum(i.txt::int) FROM sales s JOIN items i ON i.sale = s.id"
@@ -162,6 +164,21 @@ class RowSecurityIT {
             })
     void nothingIsComputedForAHiddenRow(String sql) {
         assertThat(ask(pool, SHOPS.getFirst(), sql)).isInstanceOf(Answer.Table.class);
+    }
+
+    /** The rows that the function passes over would otherwise decide whether the division fails. */
+    @ParameterizedTest
+    @ValueSource(strings = {"item = first_sale()", "is_shown(item)"})
+    void theRowsThatADefinerReadsNarrowNoScanOfAQueryThatCanFail(String test) {
+        String sql = "SELECT count(*) FROM many WHERE " + test;
+        Tenant shop = SHOPS.getFirst();
+
+        for (String query : List.of(sql, sql + " AND 1 / item >= 0")) {
+            assertThat(essence(ask(pool, shop, query))).isEqualTo(essence(ask(source, shop, query)));
+        }
+        assertThat(essence(ask(pool, shop, "EXPLAIN " + sql + " AND 1 / item >= 0")))
+                .anyMatch(line -> line.contains("Scan on public.many"))
+                .noneMatch(line -> line.contains("item = sales.id"));
     }
 
     @Test

@@ -91,10 +91,12 @@ public final class TenantQueries {
     private final Draws draw;
     private final Connection postgres;
     private final Tenant tenant;
+    private final boolean withFunctions;
     private final Map<String, String> visibleIds = new HashMap<>();
 
     /** @param postgres as a superuser */
-    public TenantQueries(RandomGenerator random, Connection postgres, Tenant tenant) {
+    public TenantQueries(RandomGenerator random, Connection postgres, Tenant tenant, boolean withFunctions) {
+this.withFunctions = withFunctions;
         this.draw = new Draws(random);
         this.postgres = postgres;
         this.tenant = tenant;
@@ -137,6 +139,9 @@ public final class TenantQueries {
     }
 
     private String condition() {
+        if (withFunctions && draw.oneIn(4)) {
+            return draw.oneOf("auth.is_member(@.org)", "NOT auth.is_member(@.n)", "@.org IN (SELECT auth.orgs())", "@.org = auth.first_org()", "@.n > auth.rank_in(@.org)");
+        }
         return draw.oneOf(
                 "true",
                 "true",

@@ -46,7 +46,11 @@ public final class TenantSchema {
             CREATE FUNCTION auth.orgs() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = public
               AS $$ SELECT org FROM members WHERE uid = auth.uid() $$;
             CREATE FUNCTION auth.is_member(wanted int) RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER SET search_path = public
-              AS $$ SELECT EXISTS (SELECT FROM members m WHERE m.org = wanted AND m.uid = auth.uid()) $$""";
+              AS $$ SELECT EXISTS (SELECT FROM members m WHERE m.org = wanted AND m.uid = auth.uid()) $$;
+            CREATE FUNCTION auth.first_org() RETURNS int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = public
+              AS $$ SELECT org FROM members WHERE uid = auth.uid() ORDER BY id $$;
+            CREATE FUNCTION auth.rank_in(wanted int) RETURNS int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = public
+              AS $$ SELECT n FROM members WHERE org = wanted ORDER BY id DESC LIMIT 1 $$""";
 
     private final Draws draw;
     private final boolean withFunctions;
@@ -132,6 +136,8 @@ public final class TenantSchema {
                     "org::text = (SELECT auth.jwt() ->> 'org')",
                     "org IN (SELECT auth.orgs())",
                     "auth.is_member(org)",
+                    "org = (SELECT auth.first_org())",
+                    "n < auth.rank_in(org)",
                     "pg_has_role('staff', 'USAGE') OR n > 8",
                     "pg_has_role(current_user, 'staff', 'MEMBER')");
         }
