@@ -150,8 +150,9 @@ public final class Pushdown {
             restrictScans(conjuncts, join.left(), padded || join.keepsRight());
             restrictScans(conjuncts, join.right(), padded || join.keepsLeft());
         } else if (item instanceof Plan.Select select
-                && select.slots().containsAll(select.from().slots())
-                && !select.from().slots().isEmpty()
+                && !Collections.disjoint(select.slots(), select.from().slots())
+                && !Barrier.cutsRows(select)
+                && select.arrangement().distinctOn().isEmpty()
                 && WindowedSlots.windows(select).isEmpty()) {
             // It only adds computed columns or a condition to its input's own slots.
             restrictScans(conjuncts, select.from(), padded);

@@ -1,5 +1,8 @@
 package io.tidewater.dialect.rewrite;
 
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.plan.Slot;
+import java.util.Set;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -27,10 +30,10 @@ final class WiderBarriers extends PlanMapper {
         Optional<Plan> widened = switch (step) {
             case Plan.Select select
             when !Barrier.is(select) ->
-                around(select.from(), select.where(), outside)
+                around(select.from(), select.where(), readers(select), outside)
                         .map(barrier -> select.reading(barrier).filtered(outside));
             case Plan.Grouping grouping ->
-                around(grouping.from(), grouping.where(), outside)
+                around(grouping.from(), grouping.where(), grouping.expressions(), outside)
                         .map(barrier -> new Plan.Grouping(
                                 barrier, outside, grouping.keys(), grouping.sets(), grouping.aggregates()));
             default -> Optional.empty();
@@ -38,15 +41,28 @@ final class WiderBarriers extends PlanMapper {
         return within(widened.orElse(step));
     }
 
-    /** Adds to {@code outside} the conditions that the barrier lacks. */
-    private static Optional<Plan.Select> around(Plan from, List<Expr> where, List<Expr> outside) {
+    private static List<Expr> readers(Plan.Select select) {
+        return Stream.concat(
+                        select.expressions().stream(),
+                        select.arrangement().usual().stream().map(SortKey::value))
+                .toList();
+    }
+
+    /**
+     * Adds to {@code outside} the conditions that the barrier lacks.
+     *
+     * @param readers all that reads the rows. A column that none of them does is never computed, and so cannot fail.
+     */
+    private static Optional<Plan.Select> around(Plan from, List<Expr> where, List<Expr> readers, List<Expr> outside) {
         Plan joined = withoutLeaks(from, outside);
         List<Expr> inside = new ArrayList<>();
         where.forEach(test -> (Exposure.cannotLeak(joined, test) ? inside : outside).add(test));
         boolean joins = from instanceof Plan.Join
                 || (!(from instanceof Plan.Grouping)
                         && inside.stream().anyMatch(test -> test.contains(Expr.Subquery.class::isInstance)));
-        return Optional.of(Barrier.around(joined, inside))
+        Set<Slot> read = Plan.slotsReadBy(Stream.concat(readers.stream(), outside.stream()).toList());
+        Plan.Select all = Barrier.around(joined, inside);
+        return Optional.of(all.projecting(all.outputs().stream().filter(output -> read.contains(output.slot())).toList()))
                 .filter(barrier -> joins
                         && !barrier.isCorrelated()
                         && !Barrier.allIn(Barrier.lifted(barrier)).isEmpty()
