@@ -1,12 +1,12 @@
 package io.tidewater.dialect;
 
-import io.tidewater.table.filter.Filter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.shape.Lookup;
 import io.tidewater.dialect.shape.Shape;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -168,7 +168,8 @@ class RowSecurityTest {
     @Test
     void hiddenRowsDoNotDecideWhichRowsOfAnotherTableAreRead() throws SQLException {
         SecuredCatalog alice = under(Map.of("orders", "lower(owner) = current_user"));
-        String query = "SELECT 1 FROM orders o JOIN plain p USING (id) WHERE o.n = 11 AND 1 / (p.id - 1) > 0";
+        String query =
+                "SELECT s FROM orders o JOIN (SELECT id, sum(1 / (id - 1)) s FROM plain GROUP BY 1) p USING (id) WHERE o.n = 11";
 
         assertThat(scanOf("plain", alice.translate(query)).semiJoins()).isEmpty();
     }
@@ -189,7 +190,15 @@ class RowSecurityTest {
 
     /** The same where the child is the smaller side of the join that stands for its policy. */
     @ParameterizedTest
-    @ValueSource(strings = {"sum(b.txt::int)", "max(to_date(b.txt, 'MM'))", "max(chr(b.n))", "max(sqrt(b.n))", "max(b.txt::numeric)", "max(ln(b.n))"})
+    @ValueSource(
+            strings = {
+                "sum(b.txt::int)",
+                "max(to_date(b.txt, 'MM'))",
+                "max(chr(b.n))",
+                "max(sqrt(b.n))",
+                "max(b.txt::numeric)",
+                "max(ln(b.n))"
+            })
     void aFunctionAboveTheJoinToAParentSeesNoHiddenChild(String total) throws SQLException {
         assertSame(under(Map.of()), "SELECT %s FROM uses u JOIN used b ON b.id = u.parent".formatted(total));
     }
@@ -219,7 +228,9 @@ class RowSecurityTest {
     void oneShapeServesALeftJoinOfTwoTablesWithOnePolicy() throws SQLException {
         SecuredCatalog alice = under(Map.of("orders", BY_ORG, "lines", BY_ORG));
 
-        assertThat(Shape.of(alice.translate("SELECT sum(o.n) FROM lines l LEFT JOIN orders o ON o.id = l.parent").plan()).pinned())
+        assertThat(Shape.of(alice.translate("SELECT sum(o.n) FROM lines l LEFT JOIN orders o ON o.id = l.parent")
+                                .plan())
+                        .pinned())
                 .isEmpty();
     }
 

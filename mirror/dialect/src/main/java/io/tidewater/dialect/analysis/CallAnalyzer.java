@@ -239,7 +239,8 @@ final class CallAnalyzer {
                 && expressions.analysis.views.isInside()
                 && !expressions.analysis.bodies.isInside()) {
             // It goes by the source's roles, which it reads from a catalog of the mirror's own.
-            return expressions.analysis.views.unbound(name, () -> expressions.analysis.readers.asCaller(() -> defined(name, arguments)));
+            return expressions.analysis.views.unbound(
+                    name, () -> expressions.analysis.readers.asCaller(() -> defined(name, arguments)));
         } else if (!overloads.isEmpty()
                 && (expressions.analysis.views.isInside() || expressions.analysis.bodies.isInside())
                 && !CatalogFunction.IDENTIFYING.contains(name)) {

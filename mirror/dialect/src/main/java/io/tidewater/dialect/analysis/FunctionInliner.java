@@ -1,9 +1,9 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.Barrier;
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;

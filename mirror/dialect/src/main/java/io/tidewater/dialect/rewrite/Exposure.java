@@ -1,7 +1,7 @@
 package io.tidewater.dialect.rewrite;
 
-import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;

@@ -1,16 +1,16 @@
 package io.tidewater.dialect.rewrite;
 
-import io.tidewater.dialect.plan.SortKey;
-import io.tidewater.dialect.plan.Slot;
-import java.util.Set;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.PlanMapper;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -60,9 +60,12 @@ final class WiderBarriers extends PlanMapper {
         boolean joins = from instanceof Plan.Join
                 || (!(from instanceof Plan.Grouping)
                         && inside.stream().anyMatch(test -> test.contains(Expr.Subquery.class::isInstance)));
-        Set<Slot> read = Plan.slotsReadBy(Stream.concat(readers.stream(), outside.stream()).toList());
+        Set<Slot> read = Plan.slotsReadBy(
+                Stream.concat(readers.stream(), outside.stream()).toList());
         Plan.Select all = Barrier.around(joined, inside);
-        return Optional.of(all.projecting(all.outputs().stream().filter(output -> read.contains(output.slot())).toList()))
+        return Optional.of(all.projecting(all.outputs().stream()
+                        .filter(output -> read.contains(output.slot()))
+                        .toList()))
                 .filter(barrier -> joins
                         && !barrier.isCorrelated()
                         && !Barrier.allIn(Barrier.lifted(barrier)).isEmpty()

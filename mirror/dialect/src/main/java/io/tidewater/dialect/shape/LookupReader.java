@@ -1,8 +1,8 @@
 package io.tidewater.dialect.shape;
 
-import io.tidewater.dialect.plan.Barrier;
 import static io.tidewater.dialect.shape.NoShapeException.unless;
 
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -49,8 +49,7 @@ final class LookupReader {
 
     LookupReader(Plan.Select query) {
         selects.add(query);
-        while (selects.getFirst().from() instanceof Plan.Select below
-                && Barrier.cutsRows(below)) {
+        while (selects.getFirst().from() instanceof Plan.Select below && Barrier.cutsRows(below)) {
             selects.addFirst(below);
         }
         sources = new Sources(selects.getFirst().from(), selects.getFirst().where());

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.shape;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.tidewater.dialect.shape.NoShapeException.unless;
 
 import io.tidewater.dialect.plan.Comparison;
@@ -16,8 +14,10 @@ import io.tidewater.dialect.type.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -69,7 +69,8 @@ final class ShapeReader {
     }
 
     Shape read() {
-        List<Expr> conditions = withEachKeyOnce(sources.where.stream().flatMap(this::switched).toList());
+        List<Expr> conditions =
+                withEachKeyOnce(sources.where.stream().flatMap(this::switched).toList());
         List<Test> tests = conditions.stream().flatMap(ShapeReader::test).toList();
         List<Test> equalities = Stream.concat(
                         tests.stream().filter(test -> test.comparison == Comparison.EQUAL),
@@ -91,7 +92,8 @@ final class ShapeReader {
                         ofRow(test.value), test.operand, test.operand.type().is(Kind.ARRAY)))
                 .toList();
         keys.stream()
-                .filter(key -> !key.listed() && first.slots().containsAll(key.value().slots()))
+                .filter(key ->
+                        !key.listed() && first.slots().containsAll(key.value().slots()))
                 .filter(key -> key.value().type().equals(key.operand().type()))
                 .forEach(key -> keyed.putIfAbsent(key.operand(), key.value()));
         Optional<Shape.Window> window = bounds.stream()
@@ -269,7 +271,11 @@ final class ShapeReader {
                 List.of(),
                 own.stream().map(this::pin).toList(),
                 table.keyFrom(),
-                table.outer().map(outer -> outer.stream().map(this::byKeys).map(this::ofRow).toList()));
+                table.outer()
+                        .map(outer -> outer.stream()
+                                .map(this::byKeys)
+                                .map(this::ofRow)
+                                .toList()));
     }
 
     /** A left join to a table with the first one's policy would otherwise need a shape for each tenant. */

@@ -1,8 +1,8 @@
 package io.tidewater.dialect.shape;
 
-import io.tidewater.dialect.plan.Barrier;
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;

@@ -100,13 +100,15 @@ class RowSecurityIT {
         String rules = TenantSchema.rules(random, true);
         update(source, rules);
         cluster.awaitPostgres();
-        List<Tenant> tenants = Stream.generate(() -> Tenant.drawn(random)).limit(4).toList();
+        List<Tenant> tenants =
+                Stream.generate(() -> Tenant.drawn(random)).limit(4).toList();
         for (Tenant author : tenants) {
             var queries = new TenantQueries(random, source, author, true);
             for (int i = 0; i < 10; i++) {
                 String sql = queries.next();
                 // The others leave their translations and results behind, and may spring the author's traps.
-                for (Tenant tenant : Stream.concat(tenants.stream(), Stream.of(author)).toList()) {
+                for (Tenant tenant :
+                        Stream.concat(tenants.stream(), Stream.of(author)).toList()) {
                     Answer answer = ask(pool, tenant, sql);
                     if (tenant.equals(author) || !TenantQueries.hasTrap(sql)) {
                         assertThat(essence(answer))

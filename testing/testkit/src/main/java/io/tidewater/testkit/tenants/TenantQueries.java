@@ -96,7 +96,7 @@ public final class TenantQueries {
 
     /** @param postgres as a superuser */
     public TenantQueries(RandomGenerator random, Connection postgres, Tenant tenant, boolean withFunctions) {
-this.withFunctions = withFunctions;
+        this.withFunctions = withFunctions;
         this.draw = new Draws(random);
         this.postgres = postgres;
         this.tenant = tenant;
@@ -140,7 +140,12 @@ this.withFunctions = withFunctions;
 
     private String condition() {
         if (withFunctions && draw.oneIn(4)) {
-            return draw.oneOf("auth.is_member(@.org)", "NOT auth.is_member(@.n)", "@.org IN (SELECT auth.orgs())", "@.org = auth.first_org()", "@.n > auth.rank_in(@.org)");
+            return draw.oneOf(
+                    "auth.is_member(@.org)",
+                    "NOT auth.is_member(@.n)",
+                    "@.org IN (SELECT auth.orgs())",
+                    "@.org = auth.first_org()",
+                    "@.n > auth.rank_in(@.org)");
         }
         return draw.oneOf(
                 "true",

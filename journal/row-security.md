@@ -1,0 +1,50 @@
+# Row security in the plan
+
+## The problem
+
+A tenant must see only its rows, on every route, and must not learn of the others from an error. PostgreSQL gets that by computing a policy before any
+expression that is not leakproof. Here three parties reorder work: DuckDB's optimizer, the scans, which narrow each other by their join values, and
+shapes, which compute a query's expressions for all tenants' rows. The aim for cost was a tenth more processor time than the same filter by hand, also
+when the policy alone narrows the scan.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| Add the policy to `WHERE` | Free. | DuckDB orders conjuncts by cost, so `description::int` quotes another tenant's row. The seeded test shows it within its first seeds: it did so while the test's scans were still subqueries that DuckDB could take apart. |
+| A barrier around every secured table | Simple and safe. | No top-N and no exact filter above it. Every child table costs a second scan of its parent and a semi-join. |
+| Make the scans' semi-joins exact and mandatory, so that no hidden row reaches DuckDB | Needs no reasoning about expressions. | The set of keys has no bound, and today's falls back to a range. It covers no policy with `OR` or a function, so barriers would be needed anyway. Not built. |
+| Compute a membership subquery before the statement, and pass it as an array | Such policies would be as cheap as `tenant = $1`, and maintained. | The list has no bound either, and a shape may move the read to a later position after the list was taken. Not built. It is the next step if membership policies matter. |
+| **Barriers from analysis, and passes that lift those which protect nothing** | Safe if a pass is missing or gives up. | The passes must be right about what DuckDB can move. |
+
+A barrier is a select with `OFFSET 0`, in a type that no query can write. Passes that know nothing of barriers already respect an offset, and keep it when they copy a step.
+
+## What each pass gained
+
+Counted on 246 variants of the tenant queries of a freight portal with 7 tables, 4 of them secured only by `EXISTS` on a parent. With all passes, 236 have the
+same scans, no barrier and the same shapes as with filters by hand, both with and without their own tenant filters. Of the other 10, six keep a barrier around a
+join and have no further scan. Four scan the parent once more: two reach the child from a sibling and not from the parent, and two compute JSON or an array in a lateral subquery.
+
+- Lifting where the scan tests the policy covers the three tables with a tenant column. The SQL for DuckDB is then the very text that it is without row security.
+- Dropping an implied policy needs the barrier gone, since the child's hidden rows then reach the join. That is safe only if nothing that can fail is computed before the last join.
+- Otherwise one barrier goes around the join, with the conditions that can fail outside. Without that step six more variants would scan their parents twice.
+- Shapes and lookups ignore barriers, since a failure in either only sends the query to the scans. That brought two variants back to being maintained.
+
+End to end, at 1M rows, 1,000 tenants and 60 queries a second, on a machine with a load of 60 to 90 on 32 cores, two steps each:
+
+| variant | ms of processor time for a query |
+|---|---|
+| Filters by hand | 22.8, 20.9 |
+| Policies and filters | 19.4, 17.5 |
+| Policies alone | 20.6, 17.8 |
+
+The load fell from run to run, so these show no more than that the three are close. No answer was wrong, leaked or refused.
+
+## Leaks that were not obvious
+
+- **A scan's join values.** A scan behind a barrier still yields hidden rows. If their keys narrow another table, `1 / (mine.k - 7)` fails just if a hidden row has the key 7. So no scan narrows one outside its barrier, and the same goes for the subqueries of a `SECURITY DEFINER` function.
+- **An empty side.** DuckDB skips one side of a join if the other is empty. So a barrier is lifted only if nothing below the join can fail, even on a table without policies.
+- **Constants in a branch.** `CASE WHEN secret > 5 THEN $1::int END` fails only if a row comes to it. What is known early counts as safe only outside branches.
+- **Counts.** `EXPLAIN`'s estimates and skipped rows follow the query's conditions on hidden rows, and so does the choice of an index or a lane.
+
+We feared that DuckDB would compute a function for every row of a hash join's smaller side, through a dictionary. With version 1.5.6 and our optimizers it does not, and a test watches that.
