@@ -66,6 +66,9 @@ public final class KeptShape implements Upkeep.Listener {
             Duration upkeep,
             Duration plainRun) {}
 
+    /** What it took before it was dropped. Windows fill and empty, and writes come and go, so that is soon out of date. */
+    private record LastLife(long bytes, double upkeepCores, long endedNanos) {}
+
     private static final class Overtaken extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -96,8 +99,7 @@ public final class KeptShape implements Upkeep.Listener {
     private volatile boolean wasDropped;
     private volatile long dueNanos;
     private volatile long startedNanos;
-    /** What its last life has shown, or zero. */
-    private volatile double bytesPerRow;
+    private volatile @Nullable LastLife lastLife;
 
     private volatile boolean barred;
     private volatile long askedNanos;
@@ -333,14 +335,12 @@ public final class KeptShape implements Upkeep.Listener {
     /** Until it is built, it claims what it is expected to take. */
     ShapeBudget.Claim claim() {
         long now = environment.nanoTime();
-        boolean built = isRunning() && !isBuilding();
-        long expected =
-                bytesPerRow > 0 ? (long) (bytesPerRow * (rowsToBuild + 1)) : node.budget.expectedBytes(rowsToBuild);
-        return new ShapeBudget.Claim(
-                built ? bytes() : Math.max(bytes(), expected),
-                account.scanCores(now),
-                account.cores(),
-                !built && now - startedNanos < START_OF_BUILD_NANOS);
+        if (isRunning() && !isBuilding()) {
+            return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false);
+        }
+        LastLife last = lastLife;
+        LastLife expected = last != null && now - last.endedNanos < IDLE_NANOS ? last : new LastLife(node.budget.expectedBytes(rowsToBuild), 0, now);
+        return new ShapeBudget.Claim(Math.max(bytes(), expected.bytes), account.scanCores(now), expected.upkeepCores, now - startedNanos < START_OF_BUILD_NANOS);
     }
 
     private void keep(Upkeep started, boolean mayScan) {
@@ -438,7 +438,7 @@ public final class KeptShape implements Upkeep.Listener {
                 long bytes = now.states().isEmpty()
                         ? Math.max(now.bytes(), Math.min(2 * now.bytes(), node.policy.memoryBytes()))
                         : now.bytes();
-                bytesPerRow = bytes / (rowsToBuild + 1.0);
+                lastLife = new LastLife(bytes, account.cores(), environment.nanoTime());
             }
 
             now.stop(why);

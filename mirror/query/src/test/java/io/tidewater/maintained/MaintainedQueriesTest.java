@@ -1,5 +1,7 @@
 package io.tidewater.maintained;
 
+import java.util.function.Supplier;
+
 import static io.tidewater.maintained.ShapedNode.EAGER;
 import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -198,7 +200,26 @@ class MaintainedQueriesTest {
     }
 
     @Test
-    void aShapeThatTakesTooMuchOfTheCoresIsDropped() throws SQLException {
+    void aShapeThatProvedTooLargeIsTriedAgainOnlyMuchLater() throws SQLException {
+        start(follower, policy(1000, EAGER.cores(), EAGER.credit()));
+        runUntilDropped("outgrew query.maintained_memory");
+        Supplier<KeptShape.Report> shape = () -> node.shapes.reports().getFirst();
+        Duration firstBuild = shape.get().upkeep();
+
+        // Its scans cost far more than the loss, which is otherwise all that a dropped shape waits for.
+        for (int run = 0; run < 500; run++) {
+            outcome(live, BY_ACCOUNT, List.of(run));
+        }
+        assertThat(shape.get().upkeep()).isEqualTo(firstBuild);
+
+        skipped.addAndGet(Duration.ofHours(1).toNanos());
+        Eventually.until("it is built again", () -> {
+            outcome(live, BY_ACCOUNT, List.of(3));
+            return shape.get().upkeep().compareTo(firstBuild) > 0;
+        });
+    }
+
+    @Test void aShapeThatTakesTooMuchOfTheCoresIsDropped() throws SQLException {
         start(follower, policy(EAGER.memoryBytes(), 0, EAGER.credit()));
         runUntilDropped("half of the cores");
     }

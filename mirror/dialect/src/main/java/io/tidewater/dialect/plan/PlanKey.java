@@ -21,7 +21,7 @@ public final class PlanKey {
         }
     };
 
-    /** A slot, step or common table that has been met before, by the order of first meetings. */
+    /** A slot, step, common table or call that has been met before, by the order of first meetings. */
     private record Again(int number) {}
 
     private final List<@Nullable Object> tokens;
@@ -55,7 +55,7 @@ public final class PlanKey {
 
         void add(@Nullable Object part) {
             Work.step(Footprint.OBJECT);
-            if (part instanceof Slot || part instanceof Plan || part instanceof CommonTable) {
+            if (part instanceof Slot || part instanceof Plan || part instanceof CommonTable || part instanceof Call) {
                 Again again = met.putIfAbsent(part, new Again(met.size()));
                 if (again != null) {
                     tokens.add(again);
