@@ -2,6 +2,7 @@ package io.tidewater.dialect;
 
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.duckdb.Carriers;
+import io.tidewater.dialect.duckdb.DuckDbSetup;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Timestamps;
@@ -47,10 +48,10 @@ final class DuckDbMirror implements AutoCloseable {
     private final Map<String, Relation.Table> tables = new HashMap<>();
 
     DuckDbMirror(Connection postgres) throws SQLException {
-        for (JavaFunction function : Engine.functions()) {
+        for (JavaFunction function : DuckDbSetup.functions()) {
             register(function);
         }
-        for (String statement : Engine.setUp()) {
+        for (String statement : DuckDbSetup.setUp()) {
             Corpus.execute(duck, statement);
         }
         for (List<String> table : rows(postgres, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
@@ -142,7 +143,7 @@ final class DuckDbMirror implements AutoCloseable {
                             .toList(),
                     rows);
         } catch (SQLException e) {
-            throw Engine.error(e.getMessage().split("\n\tat ", 2)[0]);
+            throw DuckDbSetup.error(e.getMessage().split("\n\tat ", 2)[0]);
         }
     }
 

@@ -1,6 +1,6 @@
 package io.tidewater.engine;
 
-import io.tidewater.dialect.Engine;
+import io.tidewater.dialect.duckdb.DuckDbSetup;
 import io.tidewater.engine.duckdb.DuckException;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -20,7 +20,7 @@ public final class Failures {
     }
 
     static PgException of(DuckException e) {
-        return e.isOutOfMemory() ? outOfRoom() : Engine.error(e.getMessage());
+        return e.isOutOfMemory() ? outOfRoom() : DuckDbSetup.error(e.getMessage());
     }
 
     static PgException outOfRoom() {

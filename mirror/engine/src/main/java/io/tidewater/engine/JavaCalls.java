@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Work;
-import io.tidewater.dialect.Engine;
 import io.tidewater.dialect.JavaFunction;
+import io.tidewater.dialect.duckdb.DuckDbSetup;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.engine.duckdb.DuckChunk;
 import io.tidewater.engine.duckdb.DuckType;
@@ -55,7 +55,7 @@ final class JavaCalls {
                     try {
                         new JavaCalls(function, arguments, result).run();
                     } catch (StackOverflowError _) {
-                        throw Engine.carry(Failures.nestedTooDeeply());
+                        throw DuckDbSetup.carry(Failures.nestedTooDeeply());
                     }
                 });
     }
@@ -125,7 +125,7 @@ final class JavaCalls {
             product *= size > 1 && size <= Integer.MAX_VALUE ? (double) size : 1;
         }
         if (bytes > LaneRun.MAX_ROW_BYTES) {
-            throw Engine.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
+            throw DuckDbSetup.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
         }
         if (bytes <= LARGE_BYTES && (bytes == 0 || !result.type().isString() || product <= LARGE_RESULT_BYTES)) {
             call(row);

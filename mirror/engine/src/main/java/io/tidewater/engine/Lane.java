@@ -3,7 +3,7 @@ package io.tidewater.engine;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.tidewater.dialect.Engine;
+import io.tidewater.dialect.duckdb.DuckDbSetup;
 import io.tidewater.engine.duckdb.DuckChunk;
 import io.tidewater.engine.duckdb.DuckConnection;
 import io.tidewater.engine.duckdb.DuckDatabase;
@@ -76,9 +76,9 @@ final class Lane implements AutoCloseable {
         // The instance stores nothing that one query's internal error could damage for the others.
         all.put("disable_database_invalidation", "true");
         database = new DuckDatabase(all);
-        Engine.functions().forEach(function -> database.register(JavaCalls.of(function)));
+        DuckDbSetup.functions().forEach(function -> database.register(JavaCalls.of(function)));
         try (DuckConnection connection = database.connect()) {
-            Engine.setUp().forEach(connection::run);
+            DuckDbSetup.setUp().forEach(connection::run);
             // DuckDB accepts this one among the options, and then ignores it.
             connection.run("SET max_temp_directory_size = '" + spillBytes + "B'");
             connection.run("SET enable_external_access = false; SET lock_configuration = true");

@@ -2,7 +2,7 @@ package io.tidewater.engine;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.tidewater.dialect.Engine;
+import io.tidewater.dialect.duckdb.DuckDbSetup;
 import io.tidewater.engine.duckdb.DuckChunk;
 import java.time.Duration;
 import java.util.Locale;
@@ -77,7 +77,7 @@ final class StringCaps {
 
     private final long budgetBytes;
     private final Set<String> variable;
-    private final Set<String> ours = Engine.functions().stream()
+    private final Set<String> ours = DuckDbSetup.functions().stream()
             .map(function -> function.name().toLowerCase(Locale.ROOT))
             .collect(Collectors.toUnmodifiableSet());
 

@@ -339,8 +339,14 @@ public final class KeptShape implements Upkeep.Listener {
             return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false);
         }
         LastLife last = lastLife;
-        LastLife expected = last != null && now - last.endedNanos < IDLE_NANOS ? last : new LastLife(node.budget.expectedBytes(rowsToBuild), 0, now);
-        return new ShapeBudget.Claim(Math.max(bytes(), expected.bytes), account.scanCores(now), expected.upkeepCores, now - startedNanos < START_OF_BUILD_NANOS);
+        LastLife expected = last != null && now - last.endedNanos < IDLE_NANOS
+                ? last
+                : new LastLife(node.budget.expectedBytes(rowsToBuild), 0, now);
+        return new ShapeBudget.Claim(
+                Math.max(bytes(), expected.bytes),
+                account.scanCores(now),
+                expected.upkeepCores,
+                now - startedNanos < START_OF_BUILD_NANOS);
     }
 
     private void keep(Upkeep started, boolean mayScan) {

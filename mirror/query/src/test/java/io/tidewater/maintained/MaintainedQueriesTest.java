@@ -1,7 +1,5 @@
 package io.tidewater.maintained;
 
-import java.util.function.Supplier;
-
 import static io.tidewater.maintained.ShapedNode.EAGER;
 import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +32,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -219,7 +218,8 @@ class MaintainedQueriesTest {
         });
     }
 
-    @Test void aShapeThatTakesTooMuchOfTheCoresIsDropped() throws SQLException {
+    @Test
+    void aShapeThatTakesTooMuchOfTheCoresIsDropped() throws SQLException {
         start(follower, policy(EAGER.memoryBytes(), 0, EAGER.credit()));
         runUntilDropped("half of the cores");
     }

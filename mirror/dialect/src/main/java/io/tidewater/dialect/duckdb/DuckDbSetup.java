@@ -1,11 +1,9 @@
-package io.tidewater.dialect;
+package io.tidewater.dialect.duckdb;
 
 import io.tidewater.base.Environment;
+import io.tidewater.dialect.JavaFunction;
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.collation.Leaders;
-import io.tidewater.dialect.duckdb.Carriers;
-import io.tidewater.dialect.duckdb.EngineErrors;
-import io.tidewater.dialect.duckdb.LeadingKeys;
 import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.function.TimeFunctions;
@@ -20,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a DuckDB instance needs in order to run translations. */
-public final class Engine {
-    private Engine() {}
+public final class DuckDbSetup {
+    private DuckDbSetup() {}
 
     /** Statements to run once on the instance, after its {@link #functions} are registered. */
     public static List<String> setUp() {

@@ -1,4 +1,4 @@
-package io.tidewater.dialect;
+package io.tidewater.dialect.duckdb;
 
 import io.tidewater.pgsql.lexer.Quoting;
 import java.util.List;

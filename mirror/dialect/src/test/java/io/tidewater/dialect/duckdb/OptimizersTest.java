@@ -1,4 +1,4 @@
-package io.tidewater.dialect;
+package io.tidewater.dialect.duckdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +16,7 @@ class OptimizersTest {
     void exactlyTheClearedOnesRun() throws SQLException {
         try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duck.createStatement()) {
-            for (String setting : Engine.setUp()) {
+            for (String setting : DuckDbSetup.setUp()) {
                 Corpus.execute(duck, setting);
             }
 
