@@ -15,4 +15,4 @@ An empty vector has the length 0, as in PostgreSQL. A subscript of a `name` othe
 
 **Later.** PostgreSQL keeps a dimension of length 0 when it casts an empty vector to an array of the same elements, so `array_length` is 0. It was null here. `Start.VECTOR` now marks such an array, and `anArrayFromAVectorStartsAtZero` has the cases.
 
-**Left.** The mark is lost in `array_remove` and `array_replace`, and where the array meets another kind, as in `coalesce` or a comparison. There it is an ordinary empty array.
+**Left.** The mark is lost in `array_remove` and `array_replace`, and where the array meets another kind, as in `coalesce` or a comparison. There it is an ordinary empty array. That is [since mended](orders-and-parameters-that-differed.md).

@@ -12,6 +12,6 @@
 
 **Cost.** One integer for each row, and a sort where the order shows.
 
-**Left.** A number would keep a `UNION` from dropping a row that came before, and so from ending on a cycle. Other recursions are left unsorted, since a sort would wait for the end of an endless one. The manual lists these among the answers that can vary.
+**Left.** A number would keep a `UNION` from dropping a row that came before, and so from ending on a cycle. Other recursions are left unsorted, since a sort would wait for the end of an endless one. The manual lists these among the answers that can vary. That is [since mended](orders-and-parameters-that-differed.md).
 
 **Tried to break it.** 24 more correlated recursions agreed, also under `nullif`, `CASE` and `to_json`.

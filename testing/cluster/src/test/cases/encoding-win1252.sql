@@ -41,6 +41,7 @@ SELECT jsonb_build_object('àr', 1, 'zzz', 2, '€', 3, 'ÿ', ARRAY['{"zz": 1, "
 SELECT doc = '{"zzz": 2, "àr": 1}', doc || '{"é": 0}', doc - 'x', jsonb_set(doc, '{ÿ}', '1'), doc::json::jsonb, jsonb_object_keys(doc || doc) FROM docs;
 SELECT jsonb_object_agg(name, id), jsonb_agg(to_jsonb(p)) FROM (SELECT id, name, 1 AS "éé" FROM people WHERE id < 5 ORDER BY id) p;
 SELECT length(E'\303\274'), E'\374', E'\x80\047\\374 é', E'\774', E'\xfc'::bytea, id FROM people WHERE name = E'M\374ller';
+PREPARE b(bytea, bytea[], name) AS SELECT $1, $2, octet_length($3::text); EXECUTE b('Müller', '{é}', 'éééééééééééééééééééééééééééééééééééééééééééééééééééééééééééééééééééééé');
 SET application_name = 'x'; PREPARE p(text) AS SELECT $1 || E'\351'; EXECUTE p(E'\303\274');
 SELECT E'\201'; -- or 0A000
 SET application_name = 'pg_dump'; SELECT conname FROM pg_constraint WHERE conrelid = '"Škoda"'::regclass ORDER BY conrelid, conname;

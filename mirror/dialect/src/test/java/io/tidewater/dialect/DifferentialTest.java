@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dialect.function.FunctionTable;
@@ -357,6 +358,7 @@ class DifferentialTest {
                 "'10'::oidvector::oid[] < '9 1'::oidvector::oid[], array_dims(''::oidvector), ''::oidvector::oid[]",
                 "array_length(''::oidvector::oid[], 1), array_dims(''::int2vector::int2[]), array_upper(a, 1)",
                 "array_length(''::oidvector::text[], 1), array_length(array_remove('7'::int2vector::int2[], 7::int2), 1)",
+                "array_length(coalesce(''::int2vector::int2[], v), 1), lag(a, 1, a) OVER (ORDER BY id)",
                 "a = array_remove(a, 9::int2), coalesce(a, v), ''::oidvector::oid[]::text",
                 "unnest(either), cardinality(either), 7 = ANY (either), either @> '{7}', array_to_string(a || a, ',')"
             })
@@ -370,7 +372,20 @@ class DifferentialTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"a = '{1,7}'", "a < ARRAY[1::int2]", "a IN ('{1,7}', '{2}')", "either", "either[1]", "a || a"})
+            strings = {
+                "a = '{1,7}'",
+                "a < ARRAY[1::int2]",
+                "a IN ('{1,7}', '{2}')",
+                "either",
+                "either[1]",
+                "a || a",
+                "lag(a, 1, ARRAY[id::int2]) OVER (ORDER BY id)",
+                "lead(ARRAY[id::int2], 1, a) OVER (ORDER BY id)",
+                "array_length(coalesce(''::oidvector::oid[], '{}'), 1)",
+                "''::oidvector::oid[] = '{}'",
+                "array_length(array_remove(''::int2vector::int2[], 1::int2), 1)",
+                "array_dims(array_replace(''::int2vector::int2[], 1::int2, 2::int2))"
+            })
     void anArrayThatMayStartAtZeroOrOneIsRefusedWhereThatShows(String value) {
         assertThat(mirror.answer(ofVectors(value), ZoneOffset.UTC))
                 .isInstanceOfSatisfying(
@@ -385,7 +400,14 @@ class DifferentialTest {
     }
 
     @Test
-    void aLaterByteOfANameIsRefused() {
+    void aSetBesideANullParameterIsRefused() {
+        assertThat(mirror.answer(new Probe("SELECT generate_series(1, 3) + ?::int", Collections.singletonList(null)), ZoneOffset.UTC))
+                .isInstanceOfSatisfying(Answer.Failure.class, failure -> assertThat(failure.sqlState()).isEqualTo("0A000"));
+        var given = new Probe("SELECT generate_series(1, 3) + ?::int", List.of("1"));
+        assertThat(mirror.answer(given, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, given));
+    }
+
+    @Test void aLaterByteOfANameIsRefused() {
         assertThat(DuckDbMirror.typeOrState("SELECT ('ab'::name)[1]")).isEqualTo("0A000");
     }
 

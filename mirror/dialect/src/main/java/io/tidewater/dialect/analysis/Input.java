@@ -65,6 +65,15 @@ record Input(Plan plan, FromNamespace names, List<SortKey> order, Sequence seque
 
     /** The join of these rows to others. */
     Input joined(Input right, Plan.Join join, FromNamespace both) {
+        if (!join.keepsRight()
+                && !right.knownOrder().keys().isEmpty()
+                && !knownOrder().tellsApart(plan)
+                && join.isLateral()) {
+            var place = Plan.Projection.of(Sequence.place());
+            var placed = new Plan.Join(join.type(), beside(List.of(), List.of(place)).plan, join.right(), join.on());
+            return new Input(
+                    placed, both, List.of(), sequence.placed(place.slot()).then(right.knownOrder()));
+        }
         return new Input(
                 join,
                 both,

@@ -116,14 +116,9 @@ final class QueryAnalyzer {
                 .toList();
         Plan.Select start = fill(first, slots);
         Input rows = input(start, first).named(table.name(), table.columns());
-        // A number would keep a UNION from seeing that a row has come before.
-        Optional<RoundNumbers> rounds =
-                union.all() && start.isCorrelated() ? Optional.of(new RoundNumbers(start)) : Optional.empty();
-        var definition = Definition.of(table, rounds.map(it -> it.first(rows)).orElse(rows));
-        Rows next = analyze(union.right(), scope.with(table.name(), () -> {
-            Input previous = definition.refer();
-            return rounds.map(it -> it.previous(previous)).orElse(previous);
-        }));
+        var rounds = new RoundNumbers(start);
+        var definition = Definition.of(table, rounds.first(rows));
+        Rows next = analyze(union.right(), scope.with(table.name(), () -> rounds.previous(definition.refer())));
         if (definition.table.references() == 0) {
             return Optional.empty();
         } else if (definition.table.references() > 1) {
@@ -155,9 +150,7 @@ final class QueryAnalyzer {
         if (!union.all()) {
             requireOwnKeys(slots);
         }
-        Plan.Select later = fill(next, slots);
-        definition.table.recur(rounds.map(it -> it.union(analysis.functions, later))
-                .orElseGet(() -> new Plan.Combination(SetOperator.UNION, union.all(), start, later)));
+        definition.table.recur(rounds.union(union.all(), fill(next, slots)));
         return Optional.of(definition);
     }
 

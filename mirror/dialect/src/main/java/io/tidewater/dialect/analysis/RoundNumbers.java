@@ -1,7 +1,9 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
 import io.tidewater.dialect.plan.Slot;
@@ -10,25 +12,38 @@ import io.tidewater.dialect.syntax.Query.SetOperator;
 import io.tidewater.dialect.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Numbers the rounds of a recursion that starts from an outer row. PostgreSQL yields its rows round by round. The engine
- * computes it for all outer rows at once, and forgets that order.
+ * Numbers the rounds of a recursion. PostgreSQL yields its rows round by round, and DuckDB forgets that order in a join or
+ * a correlated subquery.
+ *
+ * <p>An ordinary number would keep a UNION from seeing that a row has come before. So round n is the interval of 30n days
+ * less n months, and all of those are equal.
  */
 final class RoundNumbers {
-    private final Slot round = new Slot(SqlType.INT4);
+    private static final Operation FIRST = Operation.sql("first_round", "INTERVAL '0 days'");
+    private static final Operation NEXT = Operation.sql("next_round", "($0 + INTERVAL '-1 month 30 days')");
+    private static final Operation DAYS = Operation.sql("round_days", "day($0)");
+
+    private final Slot round = new Slot(SqlType.INTERVAL);
     private final Plan.Select start;
-    /** Where the recursive term finds the number of the round before. */
+
+    /** Where the recursive term finds the round before. */
     private final List<Slot> before = new ArrayList<>();
 
+    /** Rows that have the round before in a slot. */
+    private record Carrier(Plan rows, Slot round) {}
+
     RoundNumbers(Plan.Select start) {
-        this.start = numbered(start, Expr.integer(0));
+        this.start = adding(start, new Projection(round, Call.of(FIRST, SqlType.INTERVAL)));
     }
 
-    /** The first round's rows, with the order that readers of the recursion get. */
+    /** The first round's rows, with the order that readers of the recursion get. A sort could wait in vain for an uncorrelated one. */
     Input first(Input rows) {
-        return new Input(start, rows.names(), List.of(), Sequence.by(List.of(SortKey.ascending(round))));
+        List<SortKey> order = List.of(SortKey.ascending(Call.of(DAYS, SqlType.INT8, round)));
+        return new Input(start, rows.names(), List.of(), new Sequence(List.of(), order, start.isCorrelated()));
     }
 
     /** The rows that the recursive term reads, which are all of one round. */
@@ -37,18 +52,55 @@ final class RoundNumbers {
         return new Input(rows.plan(), rows.names());
     }
 
-    /** If a subquery or a grouping hides the round before, the later rounds all get one number. */
-    Plan.Combination union(Functions functions, Plan.Select later) {
-        Expr number = before.stream()
-                .filter(later.from().slots()::contains)
-                .findFirst()
-                .map(slot -> functions.inline("$1 + 1", List.of(slot)))
-                .orElse(Expr.integer(1));
-        return new Plan.Combination(SetOperator.UNION, true, start, numbered(later, number));
+    /** If the term reads the recursion through a set operation or a WITH query, the later rounds all get one number. */
+    Plan.Combination union(boolean all, Plan.Select later) {
+        Optional<Carrier> from = carrier(later.from());
+        Expr previous = from.<Expr>map(Carrier::round).orElse(Call.of(FIRST, SqlType.INTERVAL));
+        return new Plan.Combination(
+                SetOperator.UNION,
+                all,
+                start,
+                adding(
+                        later.reading(from.map(Carrier::rows).orElse(later.from())),
+                        new Projection(round, Call.of(NEXT, SqlType.INTERVAL, previous))));
     }
 
-    private Plan.Select numbered(Plan.Select rows, Expr number) {
-        return rows.projecting(Stream.concat(rows.outputs().stream(), Stream.of(new Projection(round, number)))
-                .toList());
+    private Optional<Carrier> carrier(Plan rows) {
+        var passed = new Slot(SqlType.INTERVAL);
+        return switch (rows) {
+            case Plan.Join(var type, Plan left, Plan right, var on) ->
+                carrier(left)
+                        .map(it -> new Carrier(new Plan.Join(type, it.rows, right, on), it.round))
+                        .or(() -> carrier(right)
+                                .map(it -> new Carrier(new Plan.Join(type, left, it.rows, on), it.round)));
+            case Plan.Select select ->
+                carrier(select.from())
+                        .map(it ->
+                                new Carrier(adding(select.reading(it.rows), new Projection(passed, it.round)), passed));
+            case Plan.Grouping(Plan from, var where, var keys, var sets, var aggregates) ->
+                carrier(from)
+                        .map(it -> new Carrier(
+                                new Plan.Grouping(
+                                        it.rows,
+                                        where,
+                                        keys,
+                                        sets,
+                                        plus(aggregates, new Projection(passed, anyValue(it.round)))),
+                                passed));
+            default ->
+                before.stream().filter(rows.slots()::contains).findFirst().map(slot -> new Carrier(rows, slot));
+        };
+    }
+
+    private static Expr anyValue(Slot value) {
+        return new Aggregate("any_value", value.type(), List.of(value), Aggregate.Clauses.NONE);
+    }
+
+    private static Plan.Select adding(Plan.Select rows, Projection output) {
+        return rows.projecting(plus(rows.outputs(), output));
+    }
+
+    private static List<Projection> plus(List<Projection> outputs, Projection another) {
+        return Stream.concat(outputs.stream(), Stream.of(another)).toList();
     }
 }

@@ -67,7 +67,11 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
         Plan.Arrangement own = select.arrangement();
         return own.isCut() || !own.distinctOn().isEmpty()
                 ? this
-                : new Rows(select.arranged(own.usually(withSets(functions).keys())), columns, sequence);
+                : new Rows(
+                        select.arranged(
+                                own.usually(withSets(functions, sequence).keys())),
+                        columns,
+                        sequence);
     }
 
     /** A series alone keeps its order without a sort, which would have to wait for its end. */
@@ -97,13 +101,13 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
                 .map(set -> set.children().getFirst());
     }
 
-    private Sequence withSets(Functions functions) {
+    private Sequence withSets(Functions functions, Sequence ofRows) {
         if (sets(columns).findAny().isEmpty()
                 || sets(columns).anyMatch(set -> Choices.isVolatile(set) || Core.returnsSet(set))) {
             return sequence;
         }
         Sequence elements = Sequence.by(List.of(SortKey.ascending(ordinality(functions, columns))));
-        return select.from().equals(Plan.Values.ONE_ROW) ? elements : sequence.then(elements);
+        return select.from().equals(Plan.Values.ONE_ROW) ? elements : ofRows.then(elements);
     }
 
     /** These rows as an item of a FROM clause. */
@@ -121,7 +125,9 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
                                 : output.apply(column.value())))
                 .toList();
         List<SortKey> order = SortKey.map(select.arrangement().order(), output);
-        Sequence known = withSets(functions).map(output);
+        Sequence known = withSets(
+                        functions, sequence.tellsApart(select.from()) ? sequence : sequence.placed(Sequence.place()))
+                .map(output);
         return new Input(select.projecting(List.copyOf(outputs)), FromNamespace.of("", named), order, known);
     }
 }

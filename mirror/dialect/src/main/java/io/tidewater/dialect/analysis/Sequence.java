@@ -1,12 +1,19 @@
 package io.tidewater.dialect.analysis;
 
+import com.google.common.collect.Comparators;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.type.SqlType;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -22,6 +29,9 @@ import java.util.stream.Stream;
  */
 public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
     static final Sequence NONE = new Sequence(List.of(), List.of(), false);
+
+    /** It is no {@link Aggregate}, since a filter may pass it: gaps in the numbers do no harm. */
+    private static final Operation PLACE = Operation.sql("place", "row_number() OVER ()");
 
     private static final Set<String> COLLECTING = Set.of("list", "string_agg", FloatAggregates.FOLD);
     private static final Set<String> IGNORING_PEERS = Set.of("row_number", "ntile", "lag", "lead", "first_value");
@@ -42,6 +52,32 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
                 false);
     }
 
+    /** Whether it keeps the elements that are made from one of these rows apart from the next one's. */
+    boolean tellsApart(Plan rows) {
+        return !keys.isEmpty() || hasKey(rows);
+    }
+
+    private static boolean hasKey(Plan rows) {
+        return switch (rows) {
+            case Plan.Scan scan -> !scan.table().primaryKey().isEmpty();
+            case Plan.Values values -> values.rows().size() <= 1;
+            case Plan.Select select -> select.hasAtMostOneRow() || hasKey(select.from());
+            case Plan.Join join -> !join.keepsRight() && hasKey(join.left()) && hasKey(join.right());
+            case Plan.Reference(CommonTable table, var _) -> !table.isRecursive() && hasKey(table.plan());
+            default -> false;
+        };
+    }
+
+    /** Numbers rows as they come, for those that nothing else {@linkplain #tellsApart tells apart}. */
+    static Expr place() {
+        return Call.of(PLACE, SqlType.INT8);
+    }
+
+    /** The same, for rows whose place is in this value. */
+    Sequence placed(Expr place) {
+        return new Sequence(concat(tables, List.of(SortKey.ascending(place))), keys, whole);
+    }
+
     /** Of the rows that a join makes by meeting, for each of these, the others in turn. */
     Sequence then(Sequence inner) {
         if (inner.keys.isEmpty() && keys.isEmpty()) {
@@ -59,7 +95,7 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
         return new Sequence(tables, keys.stream().map(SortKey::asUsual).toList(), whole);
     }
 
-    /** Of these rows once the windows among the values have sorted them. PostgreSQL sorts for the first one last. */
+    /** Of these rows once the windows among the values have sorted them.  */
     Sequence afterWindows(Stream<Expr> values) {
         List<SortKey> sorted = sortOfWindows(values);
         boolean repeatable = sorted.stream()
@@ -70,19 +106,31 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
         return keys.isEmpty() || !repeatable ? NONE : new Sequence(List.of(), after(sorted), whole);
     }
 
-    /** Empty if no window among the values sorts its rows. */
+    /**
+     * The last sort that the windows among the values need; empty if there is none. PostgreSQL numbers their keys as they
+     * are written, and goes from high numbers to low, descending before ascending. One sort serves each order that it extends.
+     */
     static List<SortKey> sortOfWindows(Stream<Expr> values) {
-        return values.flatMap(value -> value.parts().stream())
+        List<Aggregate.Window> windows = values.flatMap(value -> value.parts().stream())
                 .flatMap(part -> Stream.ofNullable(
                         part instanceof Aggregate call ? call.clauses().window() : null))
+                .toList();
+        List<Expr> written = windows.stream()
+                .flatMap(window ->
+                        Stream.concat(window.order().stream().map(SortKey::value), window.partition().stream()))
+                .toList();
+        Comparator<SortKey> later = Comparator.<SortKey>comparingInt(key -> written.indexOf(key.value()))
+                .thenComparing(SortKey::descending)
+                .thenComparing(SortKey::nullsFirst);
+        return windows.stream()
                 .map(window -> concat(
                         window.partition().stream().map(SortKey::ascending).toList(), window.order()))
                 .filter(order -> !order.isEmpty())
-                .reduce((first, other) -> extendsOrder(other, first) ? other : first)
+                .sorted(Comparators.lexicographical(later))
+                .reduce((last, other) -> extendsOrder(other, last) ? other : last)
                 .orElse(List.of());
     }
 
-    /** PostgreSQL then sorts once, for both. */
     private static boolean extendsOrder(List<SortKey> longer, List<SortKey> order) {
         return longer.size() > order.size() && longer.subList(0, order.size()).equals(order);
     }

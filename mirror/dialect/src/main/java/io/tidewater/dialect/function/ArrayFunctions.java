@@ -51,8 +51,23 @@ public final class ArrayFunctions {
     }
 
     /** Unlike an array, an empty vector has a dimension. */
-    private static boolean hasDimension(SqlType type) {
+    static boolean hasDimension(SqlType type) {
         return type.isVector() || type.start() == Start.VECTOR;
+    }
+
+    /** The same array, for a use that would forget whether an empty one has a dimension. That is refused. */
+    static Expr forgettingDimension(Functions functions, Expr array) {
+        return hasDimension(array.type()) ? unlessEmpty(functions, array) : array;
+    }
+
+    /** The same array, for a use in which it counts whether an empty one has a dimension. That is refused if it is not known. */
+    static Expr withKnownDimension(Functions functions, Expr array) {
+        return array.type().start() == Start.EITHER ? unlessEmpty(functions, array) : array;
+    }
+
+    private static Expr unlessEmpty(Functions functions, Expr array) {
+        return Core.when(
+                functions.inline("\"#not_empty\"(cardinality($1))", List.of(array)), array, Expr.nothing(array.type()));
     }
 
     private static Expr startingAt(Start start, Expr array) {
@@ -82,6 +97,14 @@ public final class ArrayFunctions {
             }
             return 1L;
         });
+        table.scalar("#not_empty(int4) bool").java((Long length) -> {
+            if (length == 0) {
+                throw PgException.unsupported(
+                                "this use of an empty array that may come from an oidvector or int2vector")
+                        .withHint("ARRAY(SELECT unnest(v)) is an ordinary array.");
+            }
+            return true;
+        });
         table.scalar("#slice(E[], int4, int4)")
                 .by(site -> site.call("#between", site.at(0), fromOne(site, 1), fromOne(site, 2)));
         table.scalar("#between(E[], int8, int8) E[]")
@@ -92,7 +115,9 @@ public final class ArrayFunctions {
                 .by(site -> site.inline(
                         hasDimension(site.at(0).type())
                                 ? "CASE WHEN $2 = 1 THEN cardinality($1) END"
-                                : "nullif(cardinality($1) * ($2 = 1)::int4, 0)"));
+                                : "nullif(cardinality($1) * ($2 = 1)::int4, 0)",
+                        withKnownDimension(site.functions(), site.at(0)),
+                        site.at(1)));
         table.scalar("array_lower(E[], int4)").as("array_length($1, $2) * 0 + \"#first\"($1)");
         table.scalar("array_upper(E[], int4)").as("array_length($1, $2) - 1 + \"#first\"($1)");
         table.scalar("array_ndims(E[])").as("array_length($1, 1) * 0 + 1");
@@ -116,7 +141,7 @@ public final class ArrayFunctions {
                         site.at(0),
                         site.call(
                                 "#where",
-                                site.at(0),
+                                forgettingDimension(site.functions(), site.at(0)),
                                 Expr.Each.of(
                                         site.at(0),
                                         each -> Comparisons.isDistinct(site.functions(), each, site.at(1))))));
@@ -124,7 +149,7 @@ public final class ArrayFunctions {
                 .by(site -> startingAs(
                         site.at(0),
                         Expr.Each.of(
-                                site.at(0),
+                                forgettingDimension(site.functions(), site.at(0)),
                                 each -> Core.when(
                                         Comparisons.isDistinct(site.functions(), each, site.at(1)),
                                         each,

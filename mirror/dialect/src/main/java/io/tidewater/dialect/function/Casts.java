@@ -83,7 +83,11 @@ public final class Casts {
         if (source == target && source != Kind.ARRAY && from.plain().equals(to)) {
             return source == Kind.NUMERIC ? value : Core.relabel(value, to);
         } else if (source == Kind.ARRAY && target == Kind.ARRAY) {
-            Expr elements = Expr.Each.of(value, element -> toExactly(functions, element, to.element()));
+            Expr elements = Expr.Each.of(
+                    to.start() == SqlType.Start.ZERO && !to.isVector()
+                            ? ArrayFunctions.forgettingDimension(functions, value)
+                            : value,
+                    element -> toExactly(functions, element, to.element()));
             return to.start() == SqlType.Start.ONE
                     ? ArrayFunctions.castFrom(value, elements)
                     : Core.relabel(elements, to);

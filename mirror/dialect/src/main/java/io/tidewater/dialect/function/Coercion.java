@@ -82,8 +82,10 @@ public final class Coercion {
                         && types.stream().allMatch(type -> type.equals(common) || type.is(Kind.UNKNOWN)))) {
             return common;
         }
-        List<SqlType.Start> starts =
-                types.stream().map(SqlType::start).distinct().toList();
+        List<SqlType.Start> starts = types.stream()
+                .map(type -> type.isVector() ? SqlType.Start.VECTOR : type.start())
+                .distinct()
+                .toList();
         boolean fromZero = starts.stream().allMatch(start -> start.rebuilt() == SqlType.Start.ZERO);
         return common.startingAt(
                 starts.size() == 1 ? starts.getFirst() : fromZero ? SqlType.Start.ZERO : SqlType.Start.EITHER);

@@ -82,7 +82,8 @@ public final class Comparisons {
                                 "CASE WHEN $1 IS NOT NULL THEN cardinality($1)::oid || $2 END",
                                 List.of(value, Core.relabel(value, SqlType.OID.array())))
                         : Expr.Each.of(
-                                ArrayFunctions.withKnownStart(functions, value),
+                                ArrayFunctions.withKnownStart(
+                                        functions, ArrayFunctions.withKnownDimension(functions, value)),
                                 element -> key(functions, element, ordered, collation));
             case RECORD -> {
                 List<Expr> keys = Core.fields(value).stream()

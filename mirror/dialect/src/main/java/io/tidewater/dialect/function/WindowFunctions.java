@@ -5,6 +5,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import java.util.List;
@@ -43,12 +44,14 @@ final class WindowFunctions {
                     .over("E E[]")
                     // The engine forgets the type of a value that it finds to be always null, and casts the default to
                     // integer.
-                    .by(site -> site.aggregate(
-                            name,
-                            site.at(0).type(),
-                            Call.of(Core.CONVERT, site.at(0).type(), site.at(0)),
-                            site.at(1),
-                            site.at(2)));
+                    .by(site -> {
+                        // Two arrays may start at different subscripts.
+                        SqlType type = site.at(0).type().is(Kind.ARRAY)
+                                ? Coercion.common(site.functions(), name, List.of(site.at(0), site.at(2)))
+                                : site.at(0).type();
+                        return site.aggregate(
+                                name, type, Call.of(Core.CONVERT, type, site.at(0)), site.at(1), site.at(2));
+                    });
         }
     }
 

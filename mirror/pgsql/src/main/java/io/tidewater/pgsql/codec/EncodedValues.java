@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Values that lie in one array of bytes and are decoded when asked for. Refilled for each statement or row. */
@@ -99,11 +100,24 @@ public final class EncodedValues implements Values {
 
     @Override
     public @Nullable String text(int index) {
+        if (dependsOnEncoding(index)) {
+            var given = new Datum();
+            Codecs.decode(
+                    PgType.TEXT, false, bytes, offsets[index], lengths[index], DataType.of(PgType.TEXT), zone, given);
+            return Codecs.format(DataType.of(PgType.TEXT), given, zone);
+        }
         var value = new Datum();
         DataType type = DataType.of(type(index));
         asLaterNumbers(index)
                 .ifPresentOrElse(plain -> Codecs.parse(plain, type, zone, value), () -> read(index, type, value));
         return value.isNull() ? null : Codecs.format(type, value, zone);
+    }
+
+    /** Such a text is passed on as it came, since its bytes or its length are those of the source's encoding. */
+    private boolean dependsOnEncoding(int index) {
+        PgType scalar = type(index).isArray() ? type(index).element() : type(index);
+        return (type(index) == PgType.NAME || (!binary[index] && (scalar == PgType.BYTEA || scalar == PgType.NAME)))
+                && IntStream.range(0, lengths[index]).anyMatch(i -> bytes[offsets[index] + i] < 0);
     }
 
     /** The usual spelling of numbers that later versions read otherwise, if the session follows one. */

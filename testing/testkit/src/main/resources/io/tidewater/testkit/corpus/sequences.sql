@@ -77,3 +77,21 @@ SELECT i, count(*) OVER () FROM (SELECT i FROM generate_series(1, 1500000) i ORD
 SELECT sum(x), max(n) FROM (SELECT x, count(*) OVER () n FROM (SELECT 1e9::float8 / i AS x FROM generate_series(1, 1500000) i ORDER BY i::bigint * 7919 % 1500007) a) b
 SELECT c.id, l.* FROM customers c, LATERAL (SELECT id, sum(weight) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT * FROM orders ORDER BY id * 7 % 503 DESC, id) o WHERE customer_id = c.id LIMIT 2) l ORDER BY 1, 2
 SELECT e, count(*) OVER (PARTITION BY e / 100), rank() OVER (PARTITION BY e / 100 ORDER BY e DESC) FROM unnest(ARRAY[2, 5, 1, 9, 7]) e LIMIT 3
+SELECT e, rank() OVER (ORDER BY e DESC), rank() OVER (ORDER BY e) FROM unnest(ARRAY[2, 5, 1, 9, 7]) e LIMIT 3
+SELECT e, rank() OVER (ORDER BY e), rank() OVER (ORDER BY e DESC) FROM unnest(ARRAY[2, 5, 1, 9, 7]) e
+SELECT e, rank() OVER (PARTITION BY e % 2 ORDER BY e), rank() OVER (ORDER BY e DESC) FROM unnest(ARRAY[2, 5, 1, 9, 7]) e
+SELECT e, rank() OVER (ORDER BY e NULLS FIRST), rank() OVER (ORDER BY e), rank() OVER (ORDER BY -e) FROM unnest(ARRAY[2, NULL, 1, 9, 7]) e
+-- The rounds of a recursion
+SELECT s.id, (WITH RECURSIVE up AS (SELECT id FROM orders WHERE id = s.id / 2 UNION SELECT p.id FROM orders p JOIN up ON p.id = up.id / 2) SELECT id FROM up LIMIT 1) FROM orders s ORDER BY 1
+SELECT s.id, (WITH RECURSIVE ring(n) AS (SELECT s.id UNION SELECT n * 5 % 23 FROM ring) SELECT string_agg(n::text, '/') FROM ring) FROM pairs s ORDER BY 1
+SELECT s.id, ARRAY(WITH RECURSIVE ring(n) AS (SELECT s.id UNION SELECT DISTINCT m FROM (SELECT n * 5 % 23 FROM ring) r(m)) SELECT n FROM ring OFFSET 2 LIMIT 30) FROM pairs s ORDER BY 1
+WITH RECURSIVE up AS (SELECT id AS start, id FROM orders UNION ALL SELECT start, p.id FROM orders p JOIN up ON p.id = up.id / 2) SELECT s.id, (SELECT id FROM up WHERE start = s.id AND id % 2 = 1 LIMIT 1) FROM orders s ORDER BY 1
+WITH RECURSIVE up AS (SELECT id AS start, id FROM orders UNION SELECT start, p.id FROM orders p JOIN up ON p.id = up.id / 2) SELECT s.id, ARRAY(SELECT id FROM up WHERE start = s.id), (SELECT json_agg(id) FROM up WHERE start = s.id) FROM orders s ORDER BY 1
+WITH RECURSIVE up AS (SELECT id AS start, id FROM orders UNION SELECT start, p.id FROM orders p JOIN up ON p.id = up.id / 2) SELECT s.id, l.* FROM orders s, LATERAL (SELECT id FROM up WHERE start = s.id OFFSET 1 LIMIT 1) l ORDER BY 1
+WITH RECURSIVE up AS (SELECT id AS start, id FROM orders UNION ALL SELECT start, p.id FROM orders p JOIN up ON p.id = up.id / 2) SELECT DISTINCT ON (start) start, id FROM up WHERE id % 3 = 0 AND start < 7 ORDER BY start
+WITH RECURSIVE ring(n) AS (SELECT 1 UNION SELECT n * 5 % 23 FROM ring) SELECT array_agg(n), count(*) FROM ring
+-- Sets that are made from rows without a key
+SELECT string_agg(w, ' ') FROM (SELECT 'a b c' AS body FROM pairs UNION ALL SELECT 'a b c') n, unnest(string_to_array(body, ' ')) w
+SELECT string_agg(w, ' ') FROM (SELECT count(*) / 100 AS n FROM pairs GROUP BY id) g LEFT JOIN LATERAL unnest(ARRAY['a', 'b', n::text]) w ON true
+SELECT array_agg(w) FROM (SELECT unnest(ARRAY[3, 1, n]) w FROM (SELECT count(*) AS n FROM pairs GROUP BY id) g) s
+SELECT w FROM (SELECT count(*) AS n FROM pairs GROUP BY id) g, unnest(ARRAY[3, 7, n]) w LIMIT 5
