@@ -4,6 +4,7 @@ import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgsql.lexer.NameRules;
+import io.tidewater.pgsql.type.Field;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,11 @@ public interface Catalog {
     /** The search path. */
     default List<String> searchedSchemas() {
         return List.of("public");
+    }
+
+    /** How the catalog knows a column. */
+    default Optional<Field.Origin> origin(Relation relation, String column) {
+        return Optional.empty();
     }
 
     /** The name that may stand before a schema's. */

@@ -4,6 +4,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column of the answer, as PostgreSQL describes it. The engine delivers it in the natural type for {@code type}, with
@@ -11,15 +12,20 @@ import io.tidewater.pgsql.type.PgType;
  *
  * @param modifier PostgreSQL's {@code atttypmod}, or -1
  */
-public record ResultColumn(String name, SqlType type, int modifier) {
+public record ResultColumn(String name, SqlType type, int modifier, Field.@Nullable Origin origin) {
+    public ResultColumn(String name, SqlType type, int modifier) {
+        this(name, type, modifier, null);
+    }
+
     /** The column as the protocol describes it. */
     public Field field() {
         return PgType.byOid(type.oid())
-                .map(known -> new Field(name, new DataType(known, modifier)))
+                .map(known -> new Field(name, new DataType(known, modifier), null, origin))
                 .orElseGet(() -> new Field(
                         name,
                         DataType.of(PgType.TEXT),
                         new Field.Printed(
-                                type.scalar().identity(), !type.scalar().equals(type))));
+                                type.scalar().identity(), !type.scalar().equals(type)),
+                        origin));
     }
 }

@@ -1,6 +1,5 @@
 package io.tidewater.dialect;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dialect.function.FunctionTable;
@@ -18,6 +17,7 @@ import java.sql.SQLException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Random;
@@ -401,13 +401,18 @@ class DifferentialTest {
 
     @Test
     void aSetBesideANullParameterIsRefused() {
-        assertThat(mirror.answer(new Probe("SELECT generate_series(1, 3) + ?::int", Collections.singletonList(null)), ZoneOffset.UTC))
-                .isInstanceOfSatisfying(Answer.Failure.class, failure -> assertThat(failure.sqlState()).isEqualTo("0A000"));
+        assertThat(mirror.answer(
+                        new Probe("SELECT generate_series(1, 3) + ?::int", Collections.singletonList(null)),
+                        ZoneOffset.UTC))
+                .isInstanceOfSatisfying(
+                        Answer.Failure.class,
+                        failure -> assertThat(failure.sqlState()).isEqualTo("0A000"));
         var given = new Probe("SELECT generate_series(1, 3) + ?::int", List.of("1"));
         assertThat(mirror.answer(given, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, given));
     }
 
-    @Test void aLaterByteOfANameIsRefused() {
+    @Test
+    void aLaterByteOfANameIsRefused() {
         assertThat(DuckDbMirror.typeOrState("SELECT ('ab'::name)[1]")).isEqualTo("0A000");
     }
 

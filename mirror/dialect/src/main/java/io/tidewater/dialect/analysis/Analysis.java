@@ -89,8 +89,11 @@ public final class Analysis {
         }
         analysis.effects.check(rows);
         List<ResultColumn> columns = shown.stream()
-                .map(column ->
-                        new ResultColumn(column.name(), column.value().type().plain(), column.modifier()))
+                .map(column -> new ResultColumn(
+                        column.name(),
+                        column.value().type().plain(),
+                        column.modifier(),
+                        column.origin().get().orElse(null)))
                 .toList();
         // The engine has no rows without columns.
         Stream<Expr> values =

@@ -229,7 +229,8 @@ final class ExpressionAnalyzer {
                 Objects.requireNonNullElseGet(target.alias(), () -> new ColumnNames(this).of(node)),
                 value,
                 modifier(node),
-                () -> folder.of(node)));
+                () -> folder.of(node),
+                node instanceof Node.Name name ? scope.column(name).origin() : Optional::empty));
     }
 
     /** PostgreSQL's {@code atttypmod}. */

@@ -130,9 +130,12 @@ final class FromAnalyzer {
         };
         analysis.closed.add(relation, rows.names().columns(), closed);
         rows.names().columns().forEach(column -> analysis.learn(column.value().type()));
-        List<NamedValue> columns = bound.map(
-                        it -> analysis.views.columnsThen(it, rows.names().columns()))
-                .orElse(rows.names().columns());
+        List<NamedValue> columns = bound
+                .map(it -> analysis.views.columnsThen(it, rows.names().columns()))
+                .orElse(rows.names().columns())
+                .stream()
+                .map(column -> column.from(() -> analysis.catalog.origin(relation, column.name())))
+                .toList();
         Input named = aliased(rows.under(FromNamespace.of("", columns)), source.name(), source.alias());
         FromNamespace.Table visible = named.names().tables().getFirst();
         String schema = bound.map(it -> it.then().schema()).orElse(relation.schema());
@@ -429,7 +432,13 @@ final class FromAnalyzer {
             Supplier<Folding> folding = type == JoinType.FULL
                     ? () -> first.folding().get().padded()
                     : () -> (fromRight ? second : first).folding().get().doubted();
-            columns.add(new NamedValue(name, merged, modifier, folding));
+            NamedValue shown = fromRight ? second : first;
+            columns.add(new NamedValue(
+                    name,
+                    merged,
+                    modifier,
+                    folding,
+                    type == JoinType.FULL || needsCast.test(shown) ? Optional::empty : shown.origin()));
         }
 
         Stream.concat(left.columns().stream(), right.columns().stream())

@@ -3,7 +3,9 @@ package io.tidewater.dialect.analysis;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.Field;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -13,8 +15,14 @@ import java.util.stream.IntStream;
  *
  * @param modifier PostgreSQL's {@code atttypmod}, which only a plain column or a cast has; otherwise -1
  * @param folding what PostgreSQL's planner makes of a reference to it
+ * @param origin finds the column of a table or view that it shows as it is, if any
  */
-record NamedValue(String name, Expr value, int modifier, Supplier<Folding> folding) {
+record NamedValue(
+        String name, Expr value, int modifier, Supplier<Folding> folding, Supplier<Optional<Field.Origin>> origin) {
+    NamedValue(String name, Expr value, int modifier, Supplier<Folding> folding) {
+        this(name, value, modifier, folding, Optional::empty);
+    }
+
     NamedValue(String name, Expr value, int modifier) {
         this(name, value, modifier, () -> Folding.NEVER);
     }
@@ -24,15 +32,19 @@ record NamedValue(String name, Expr value, int modifier, Supplier<Folding> foldi
     }
 
     NamedValue with(Expr other) {
-        return new NamedValue(name, other, modifier, folding);
+        return new NamedValue(name, other, modifier, folding, origin);
+    }
+
+    NamedValue from(Supplier<Optional<Field.Origin>> column) {
+        return new NamedValue(name, value, modifier, folding, column);
     }
 
     NamedValue named(String other) {
-        return new NamedValue(other, value, modifier, folding);
+        return new NamedValue(other, value, modifier, folding, origin);
     }
 
     NamedValue refolded(UnaryOperator<Folding> change) {
-        return new NamedValue(name, value, modifier, () -> change.apply(folding.get()));
+        return new NamedValue(name, value, modifier, () -> change.apply(folding.get()), origin);
     }
 
     static List<String> names(List<NamedValue> columns) {

@@ -4,11 +4,13 @@ import io.tidewater.pgsql.lexer.LiteralRules;
 import io.tidewater.pgsql.lexer.Numerals;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -28,6 +30,7 @@ public final class EncodedValues implements Values {
 
     private boolean[] binary = {};
     private Supplier<LiteralRules> rules = () -> LiteralRules.USUAL;
+    private Map<Integer, Field.Printed> printed = Map.of();
     private int[] offsets = {};
     private int[] lengths = {};
 
@@ -36,6 +39,7 @@ public final class EncodedValues implements Values {
         bytes = array;
         size = count;
         zone = sessionZone;
+        printed = Map.of();
         if (types.length < count) {
             types = new int[count];
             binary = new boolean[count];
@@ -46,6 +50,11 @@ public final class EncodedValues implements Values {
 
     public void readNumbersBy(Supplier<LiteralRules> sessionRules) {
         rules = sessionRules;
+    }
+
+    /** By index, the real types of the values that are {@linkplain #set set} as text. Only {@link #text} heeds them. */
+    public void readAs(Map<Integer, Field.Printed> types) {
+        printed = types;
     }
 
     public void readTextAs(InputStyle sessionStyle) {
@@ -100,7 +109,10 @@ public final class EncodedValues implements Values {
 
     @Override
     public @Nullable String text(int index) {
-        if (dependsOnEncoding(index)) {
+        Field.Printed real = printed.get(index);
+        if (real != null && binary[index] && !isNull(index)) {
+            return PrintedInput.read(real, bytes, offsets[index], offsets[index] + lengths[index]);
+        } else if (dependsOnEncoding(index)) {
             var given = new Datum();
             Codecs.decode(
                     PgType.TEXT, false, bytes, offsets[index], lengths[index], DataType.of(PgType.TEXT), zone, given);

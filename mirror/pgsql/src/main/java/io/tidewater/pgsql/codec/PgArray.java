@@ -1,5 +1,6 @@
 package io.tidewater.pgsql.codec;
 
+import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
@@ -10,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -52,47 +54,56 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
         return map(it -> Codecs.normalize(it, elementType, zone));
     }
 
+    /** Gives the text of the element that lies between two offsets. */
+    interface ElementReader {
+        String read(int from, int to);
+    }
+
     static PgArray readBinary(PgType type, byte[] bytes, int from, int to, ZoneId zone) {
+        var element = new Datum();
+        DataType elementType = DataType.of(type.element());
+        ElementReader reader = (start, end) -> {
+            Input.binary(elementType, bytes, start, end, zone, element);
+            return Codecs.format(elementType, element, zone);
+        };
+        return readBinary(type.element().oid(), reader, () -> Strings.invalidBinary(type), bytes, from, to);
+    }
+
+    static PgArray readBinary(
+            int elementOid, ElementReader reader, Supplier<PgException> invalid, byte[] bytes, int from, int to) {
         ByteBuffer in = ByteBuffer.wrap(bytes, from, to - from);
-        int count = nextInt(type, in);
-        nextInt(type, in); // Whether there are nulls.
-        if (count < 0
-                || count > MAX_DIMENSIONS
-                || nextInt(type, in) != type.element().oid()) {
-            throw Strings.invalidBinary(type);
+        int count = nextInt(invalid, in);
+        nextInt(invalid, in); // Whether there are nulls.
+        if (count < 0 || count > MAX_DIMENSIONS || nextInt(invalid, in) != elementOid) {
+            throw invalid.get();
         }
         List<Dimension> dimensions = new ArrayList<>();
         long size = Math.min(count, 1);
         for (int i = 0; i < count; i++) {
-            dimensions.add(new Dimension(nextInt(type, in), nextInt(type, in)));
+            dimensions.add(new Dimension(nextInt(invalid, in), nextInt(invalid, in)));
             size *= dimensions.getLast().length();
             if (size < 0 || size > in.remaining()) {
-                throw Strings.invalidBinary(type);
+                throw invalid.get();
             }
         }
         List<@Nullable String> elements = new ArrayList<>();
-        var element = new Datum();
-        DataType elementType = DataType.of(type.element());
         while (elements.size() < size) {
-            int length = nextInt(type, in);
+            int length = nextInt(invalid, in);
             if (length < -1 || length > in.remaining()) {
-                throw Strings.invalidBinary(type);
+                throw invalid.get();
             }
-            if (length >= 0) {
-                Input.binary(elementType, bytes, in.position(), in.position() + length, zone, element);
-                in.position(in.position() + length);
-            }
-            elements.add(length < 0 ? null : Codecs.format(elementType, element, zone));
+            elements.add(length < 0 ? null : reader.read(in.position(), in.position() + length));
+            in.position(in.position() + Math.max(length, 0));
         }
         if (in.hasRemaining()) {
-            throw Strings.invalidBinary(type);
+            throw invalid.get();
         }
         return new PgArray(size == 0 ? List.of() : dimensions, elements);
     }
 
-    private static int nextInt(PgType type, ByteBuffer in) {
+    private static int nextInt(Supplier<PgException> invalid, ByteBuffer in) {
         if (in.remaining() < 4) {
-            throw Strings.invalidBinary(type);
+            throw invalid.get();
         }
         return in.getInt();
     }

@@ -11,11 +11,16 @@ import io.tidewater.pgsql.type.UserType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /** The binary forms of the types that are held as text, as far as drivers ask for them unbidden. */
 final class PrintedOutput {
     private static final Splitter COORDINATES =
             Splitter.on(CharMatcher.anyOf("()[]{}<>,")).omitEmptyStrings();
+
+    private static final Pattern RANGE = Pattern.compile("[\\[(][^\\])]*[\\])]");
 
     private PrintedOutput() {}
 
@@ -58,6 +63,12 @@ final class PrintedOutput {
                     int count = Math.min(Byte.SIZE, text.length() - at);
                     out.put(Integer.parseInt(text, at, at + count, 2) << (Byte.SIZE - count));
                 }
+            }
+            case INT4MULTIRANGE, INT8MULTIRANGE, NUMMULTIRANGE, DATEMULTIRANGE, TSMULTIRANGE, TSTZMULTIRANGE -> {
+                List<String> ranges =
+                        RANGE.matcher(text).results().map(MatchResult::group).toList();
+                out.putInt(ranges.size());
+                ranges.forEach(range -> out.putSized(() -> builtIn(type.ranges().orElseThrow(), range, zone, out)));
             }
             default -> {
                 PgType bounds = type.bounds().orElseThrow(() -> refusal(type));

@@ -1,25 +1,55 @@
 package io.tidewater.pgsql.type;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One column of a result or of a COPY.
  *
  * @param printed the type that clients are told in place of text, for values that are held as their text
+ * @param origin the column of a table or view that it shows as it is, if any
  */
-public record Field(String name, DataType type, @Nullable Printed printed) {
+public record Field(
+        String name,
+        DataType type,
+        @Nullable Printed printed,
+        @Nullable Origin origin) {
     /** A type without a {@link PgType}, or an array of one. */
-    public record Printed(TypeIdentity type, boolean array) {}
+    public record Printed(TypeIdentity type, boolean array) {
+        public int oid() {
+            return array ? type.arrayOid() : type.oid();
+        }
+    }
+
+    /** The {@code attrelid}, {@code attnum} and {@code atttypmod} of a column. */
+    public record Origin(long relation, int number, int modifier) {}
 
     public Field(String name, DataType type) {
-        this(name, type, null);
+        this(name, type, null, null);
     }
 
     public int oid() {
-        if (printed == null) {
-            return type.base().oid();
-        }
-        return printed.array ? printed.type.arrayOid() : printed.type.oid();
+        return printed == null ? type.base().oid() : printed.oid();
+    }
+
+    /** Its {@code typlen}. */
+    public int size() {
+        return printed == null ? type.base().size() : printed.array ? -1 : printed.type.size();
+    }
+
+    public int modifier() {
+        return origin == null ? type.typmod() : origin.modifier;
+    }
+
+    /** Whether a client that was told of one list can read rows of the other. A table gets another id with each copy. */
+    public static boolean readAlike(List<Field> first, List<Field> second) {
+        return first.equals(second)
+                || Lists.transform(first, Field::withoutOrigin).equals(Lists.transform(second, Field::withoutOrigin));
+    }
+
+    private Field withoutOrigin() {
+        return new Field(name, type, printed, null);
     }
 
     public static Field of(String name, PgType type) {

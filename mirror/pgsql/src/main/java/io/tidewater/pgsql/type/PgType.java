@@ -128,6 +128,7 @@ public enum PgType implements TypeIdentity {
     }
 
     /** {@code pg_type.typlen}: negative where the size varies. */
+    @Override
     public int size() {
         return size;
     }

@@ -93,6 +93,27 @@ public enum PrintedType implements TypeIdentity {
         };
     }
 
+    @Override
+    public int size() {
+        return switch (this) {
+            case ANYELEMENT, ANYENUM, CID, XID -> 4;
+            case MACADDR, TID -> 6;
+            case MACADDR8, MONEY, PG_LSN, XID8 -> 8;
+            case TIMETZ -> 12;
+            case POINT -> 16;
+            case CIRCLE, LINE -> 24;
+            case BOX, LSEG -> 32;
+            default -> name().startsWith("REG") ? 4 : -1;
+        };
+    }
+
+    /** The type of a multirange's ranges; empty for any other type. */
+    public Optional<PrintedType> ranges() {
+        return Optional.of(name())
+                .filter(name -> name.endsWith("MULTIRANGE"))
+                .map(name -> valueOf(name.replace("MULTI", "")));
+    }
+
     /** The type of a range's bounds; empty for any other type. */
     public Optional<PgType> bounds() {
         return Optional.ofNullable(

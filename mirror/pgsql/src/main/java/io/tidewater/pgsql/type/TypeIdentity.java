@@ -13,6 +13,9 @@ public interface TypeIdentity {
     /** The name that {@code format_type} and error messages use, such as {@code integer}. */
     String sqlName();
 
+    /** The bytes of each value, or -1 if that varies or is not known. */
+    int size();
+
     /** What stands between the elements in the text of its arrays. */
     default char delimiter() {
         return this == PrintedType.BOX ? ';' : ',';

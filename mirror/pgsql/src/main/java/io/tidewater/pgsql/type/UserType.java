@@ -25,6 +25,11 @@ public record UserType(String schema, String typeName, boolean isEnum, char deli
     }
 
     @Override
+    public int size() {
+        return isEnum ? Integer.BYTES : -1;
+    }
+
+    @Override
     public String sqlName() {
         return (schema.equals("public") ? "" : Quoting.identifierIfNeeded(schema) + ".")
                 + Quoting.identifierIfNeeded(typeName);

@@ -11,7 +11,9 @@ import io.tidewater.pgsql.type.PgType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -203,14 +205,14 @@ final class Conversation {
         String name = in.readString();
         List<Lexer.Span> statements = Lexer.split(in.readString(), Suppliers.memoize(this::literalRules));
         List<PgType> types = new ArrayList<>();
+        // Any other type can be declared only where the statement infers it too.
+        Map<Integer, Integer> inferred = new TreeMap<>();
         for (int remaining = in.readUnsignedShort(); remaining > 0; remaining--) {
             int oid = in.readInt();
-            types.add(
-                    oid == 0
-                            ? PgType.UNKNOWN
-                            : PgType.byOid(oid)
-                                    .orElseThrow(
-                                            () -> PgException.unsupported("a parameter of the type with OID " + oid)));
+            types.add(PgType.byOid(oid).orElse(PgType.UNKNOWN));
+            if (oid != 0 && PgType.byOid(oid).isEmpty()) {
+                inferred.put(types.size() - 1, oid);
+            }
         }
         in.expectEnd();
         if (statements.size() > 1) {
@@ -218,6 +220,11 @@ final class Conversation {
         }
         Prepared prepared =
                 statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(statements.getFirst(), types);
+        inferred.forEach((index, oid) -> {
+            if (!prepared.parameterOids().get(index).equals(oid)) {
+                throw PgException.unsupported("a parameter of the type with OID " + oid);
+            }
+        });
         // One that is bound at once takes the block's snapshot when it runs.
         if (transaction.inBlock() && !in.nextIs('B')) {
             client.startStatement(session);
@@ -268,7 +275,7 @@ final class Conversation {
     private void describe() {
         if (concernsStatement()) {
             Prepared statement = names.statement(in.readString());
-            out.parameterDescription(statement.parameterTypes());
+            out.parameterDescription(statement.parameterOids());
             out.rowDescription(
                     statement.describe(), new boolean[statement.fields().size()]);
         } else {

@@ -2,9 +2,7 @@ package io.tidewater.pgwire.server;
 
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.Buffer;
-import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Field;
-import io.tidewater.pgsql.type.PgType;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -91,10 +89,10 @@ final class MessageWriter {
         end();
     }
 
-    void parameterDescription(List<PgType> types) {
+    void parameterDescription(List<Integer> types) {
         begin('t');
         buffer.putShort(types.size());
-        types.forEach(type -> buffer.putInt(type.oid()));
+        types.forEach(buffer::putInt);
         end();
     }
 
@@ -106,13 +104,14 @@ final class MessageWriter {
         begin('T');
         buffer.putShort(fields.size());
         for (int i = 0; i < fields.size(); i++) {
-            DataType type = fields.get(i).type();
-            putString(buffer, fields.get(i).name());
-            buffer.putInt(0); // No table,
-            buffer.putShort(0); // and no column of one.
-            buffer.putInt(fields.get(i).oid());
-            buffer.putShort(type.base().size());
-            buffer.putInt(type.typmod());
+            Field field = fields.get(i);
+            Field.Origin origin = field.origin();
+            putString(buffer, field.name());
+            buffer.putInt(origin == null ? 0 : (int) origin.relation());
+            buffer.putShort(origin == null ? 0 : origin.number());
+            buffer.putInt(field.oid());
+            buffer.putShort(field.size());
+            buffer.putInt(field.modifier());
             buffer.putShort(binary[i] ? 1 : 0);
         }
         end();

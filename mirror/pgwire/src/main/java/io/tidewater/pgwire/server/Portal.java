@@ -63,6 +63,7 @@ final class Portal {
                             .formatted(count, types.size()));
         }
         parameters.reset(in.isLarge() ? bytes : bindMessage.array(), count, zone);
+        parameters.readAs(statement.printedParameters());
         for (int i = 0; i < count; i++) {
             int length = in.readInt();
             int offset = in.skip(length == -1 ? 0 : length) - shift;

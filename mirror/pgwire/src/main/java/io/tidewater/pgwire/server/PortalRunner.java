@@ -6,6 +6,7 @@ import io.tidewater.pgsql.codec.Buffer;
 import io.tidewater.pgsql.copy.CopyOptions;
 import io.tidewater.pgsql.copy.CopyReader;
 import io.tidewater.pgsql.copy.CopyWriter;
+import io.tidewater.pgsql.type.Field;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -116,7 +117,7 @@ final class PortalRunner {
         }
         Result result = statement.execute(portal.parameters);
         portal.start(result);
-        if (result instanceof Result.Rows && !statement.fields().equals(portal.fields())) {
+        if (result instanceof Result.Rows && !Field.readAlike(statement.fields(), portal.fields())) {
             throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, Portal.RESULT_TYPE_CHANGED);
         }
         return result;

@@ -4,12 +4,29 @@ import io.tidewater.pgsql.settings.SessionCommand;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement: the session's, a {@link SessionCommand}, or the empty one. */
 sealed interface Prepared {
     List<PgType> parameterTypes();
+
+    /** See {@link Statement#printedParameters}. */
+    default Map<Integer, Field.Printed> printedParameters() {
+        return Map.of();
+    }
+
+    /** The types that the client is told. */
+    default List<Integer> parameterOids() {
+        return IntStream.range(0, parameterTypes().size())
+                .mapToObj(i -> Optional.ofNullable(printedParameters().get(i))
+                        .map(Field.Printed::oid)
+                        .orElse(parameterTypes().get(i).oid()))
+                .toList();
+    }
 
     List<Field> fields();
 
@@ -44,6 +61,11 @@ sealed interface Prepared {
         @Override
         public List<PgType> parameterTypes() {
             return parameterTypes;
+        }
+
+        @Override
+        public Map<Integer, Field.Printed> printedParameters() {
+            return statement.printedParameters();
         }
 
         @Override

@@ -4,11 +4,17 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
 import java.util.List;
+import java.util.Map;
 
 /** A prepared statement, which may run many times and have several results open at once. */
 public interface Statement {
     /** One type for each parameter: the declared type where there was one, otherwise the inferred type. */
     List<PgType> parameterTypes();
+
+    /** By index, the real types of the parameters that have none among {@link PgType}, and so are text there. */
+    default Map<Integer, Field.Printed> printedParameters() {
+        return Map.of();
+    }
 
     /**
      * The columns of its {@link Result.Rows}; empty for a statement that returns none, and for COPY. They may change

@@ -39,6 +39,7 @@ public final class FactWriter {
                 PolledFact.comments(),
                 PolledFact.foreignKeys(),
                 PolledFact.domains(),
+                PolledFact.types(),
                 routines.fact(),
                 new UsedCollations(links, published),
                 new PredefinedCollations(links, published));

@@ -8,6 +8,7 @@ import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
+import io.tidewater.table.schema.SourceType;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -86,6 +87,36 @@ final class PolledFact implements Fact {
                   FROM unnest(numbers, domains, depths) columns(id, domain, depth)
                   WHERE id NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed))
                 FROM typed WHERE @mirror@.obstacle(attrelid) IS NULL OR @mirror@.mirrors_view(attrelid)""");
+    }
+
+    /** Each {@link SourceType}. */
+    static Fact types() {
+        return new PolledFact(SourceType.TOPIC, """
+                WITH RECURSIVE typed AS MATERIALIZED (
+                  SELECT attrelid, array_agg(attnum) AS numbers, array_agg(atttypid) AS types FROM pg_attribute
+                  WHERE attrelid >= 16384 AND atttypid >= 16384 GROUP BY attrelid),
+                used(type) AS (
+                  SELECT unnest(ARRAY(SELECT type FROM unnest(numbers, types) columns(number, type)
+                    WHERE number NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed)))
+                  FROM typed WHERE @mirror@.obstacle(attrelid) IS NULL OR @mirror@.mirrors_view(attrelid)
+                  UNION SELECT part FROM used JOIN pg_type t ON t.oid = used.type, LATERAL (
+                    SELECT t.typelem UNION ALL SELECT t.typbasetype
+                    UNION ALL SELECT atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE c.oid = t.typrelid AND relkind = 'c'
+                    UNION ALL SELECT unnest(ARRAY[rngsubtype, rngtypid, rngmultitypid]) FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part)
+                  WHERE part >= 16384)
+                SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(t.typname, '"', '""')), json_strip_nulls(json_build_object(
+                  'catalog', (SELECT json_object_agg(key, CASE WHEN key ~ 'put$|receive|send' THEN regexp_replace(value, '.*\\.', '') ELSE value END)
+                    FROM json_each_text(to_json(t))
+                    WHERE key ~ '^typ(len|byval|type|category|ispreferred|input|output|receive|send|align|storage)$'),
+                  'array_name', (SELECT typname FROM pg_type WHERE oid = t.typarray),
+                  'fields', (SELECT ARRAY(SELECT json_build_object('number', attnum, 'name', attname, 'type', described -> 'type_name', 'modifier', described -> 'typmod')
+                      FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = c.oid AND NOT attisdropped ORDER BY attnum)
+                    FROM pg_class c WHERE c.oid = t.typrelid AND relkind = 'c'),
+                  'bounds', (SELECT @mirror@.type_name(b, NULL) FROM pg_range JOIN pg_type b ON b.oid = rngsubtype WHERE rngtypid = t.oid),
+                  'partner', (SELECT format_type(CASE t.oid WHEN rngtypid THEN rngmultitypid ELSE rngtypid END, NULL)
+                    FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))))::text
+                FROM used JOIN pg_type t ON t.oid = type JOIN pg_namespace n ON n.oid = typnamespace
+                WHERE t.typtype NOT IN ('d', 'e') AND t.typcategory <> 'A'""");
     }
 
     /** Each {@link SourceRoutine}. */

@@ -98,7 +98,10 @@ BEGIN RETURN (
       'collation', CASE WHEN a.attcollation NOT IN (0, 100) OR t.typcollation <> a.attcollation THEN a.attcollation::text END,
       -- The mirror's own types hold the lengths of strings.
       'modifier', CASE WHEN under.typmod >= 0 AND t.oid < 16384 AND t.oid NOT IN (1042, 1043) THEN under.typmod::text END,
-      'domain', CASE WHEN t.oid <> a.atttypid THEN 'true' END)),
+      'domain', CASE WHEN t.oid <> a.atttypid THEN 'true' END,
+      'catalog', nullif(json_strip_nulls(json_build_object('attndims', nullif(a.attndims, 0)::text, 'atthasdef', nullif(a.atthasdef, false)::text,
+        'attidentity', nullif(a.attidentity, ''), 'attstorage', nullif(a.attstorage, t.typstorage), 'attcompression', nullif(a.attcompression, ''),
+        'attstattarget', nullif(a.attstattarget, -1)::text, 'attislocal', nullif(a.attislocal, true)::text, 'attinhcount', nullif(a.attinhcount, 0)::text))::text, '{}'))),
     'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
     'spelled_by', CASE WHEN @mirror@.is_spelled(a.atttypid) THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END,
     'type_name', @mirror@.type_name(t, under.typmod))
@@ -148,6 +151,8 @@ BEGIN RETURN (
     'spellings', @mirror@.spellings(ARRAY(SELECT atttypid FROM @mirror@.mirrored_columns(root) WHERE @mirror@.is_spelled(atttypid))),
     'partitions', CASE WHEN c.relkind = 'p' THEN @mirror@.partitions(root) END,
     'attributes', json_strip_nulls(json_build_object('restricted', @mirror@.restriction(root),
+      'catalog', nullif(json_strip_nulls(json_build_object('relkind', nullif(c.relkind, 'r'), 'relchecks', nullif(c.relchecks, 0)::text,
+        'relrowsecurity', nullif(c.relrowsecurity, false)::text, 'relforcerowsecurity', nullif(c.relforcerowsecurity, false)::text))::text, '{}'),
       'oid', root::text, 'partitioned', CASE WHEN c.relkind = 'p' THEN 'true' END,
       'excluded', (SELECT json_agg(json_build_object('id', (hidden).number, 'name', (hidden).name))::text
         FROM @mirror@.hidden_columns(root) WHERE NOT allowed),

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
@@ -7,12 +8,14 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgwire.server.Statement;
 import io.tidewater.query.system.RelationNamespace;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** A query as one session prepared it. Each run translates it again if a schema or a setting has changed. */
 final class PreparedQuery {
@@ -20,10 +23,13 @@ final class PreparedQuery {
     record Reading(
             SessionConventions.Meaning meaning, RelationNamespace namespace, Translations.Translated translated) {}
 
+    /** See {@link Statement#parameterTypes} and {@link Statement#printedParameters}. */
+    record Parameters(List<PgType> types, Map<Integer, Field.Printed> printed) {}
+
     private final String statement;
     private final String query;
     private final long transaction;
-    private final List<PgType> parameterTypes;
+    private final Parameters described;
     private final boolean readsOnlyNodeState;
 
     private List<Field> fields;
@@ -39,16 +45,27 @@ final class PreparedQuery {
         this.query = query;
         this.transaction = transaction;
         parameterOids = oids(declaredTypes);
-        List<PgType> inferred = reading.translated().literals().isEmpty() ? plan.parameterTypes() : List.of();
-        parameterTypes = IntStream.range(0, Math.max(inferred.size(), declaredTypes.size()))
-                .mapToObj(i -> {
-                    boolean declared = i < declaredTypes.size() && declaredTypes.get(i) != PgType.UNKNOWN;
-                    return declared ? declaredTypes.get(i) : i < inferred.size() ? inferred.get(i) : PgType.TEXT;
-                })
-                .toList();
+        described = describe(declaredTypes, parameters(reading.translated()));
         readsOnlyNodeState = plan.readsOnlyNodeState();
 
         fields = plan.fields();
+    }
+
+    private static Parameters describe(List<PgType> declared, List<SqlType> inferred) {
+        List<PgType> types = new ArrayList<>();
+        Map<Integer, Field.Printed> printed = new HashMap<>();
+        for (int i = 0; i < Math.max(inferred.size(), declared.size()); i++) {
+            if (i < declared.size() && declared.get(i) != PgType.UNKNOWN) {
+                types.add(declared.get(i));
+                continue;
+            }
+            Field field = new ResultColumn("", i < inferred.size() ? inferred.get(i) : SqlType.TEXT, -1).field();
+            types.add(field.type().base());
+            if (field.printed() != null) {
+                printed.put(i, field.printed());
+            }
+        }
+        return new Parameters(List.copyOf(types), Map.copyOf(printed));
     }
 
     /** The whole statement, which may wrap the query in COPY, EXPLAIN or DECLARE. */
@@ -113,8 +130,8 @@ final class PreparedQuery {
                 || Set.of(Kind.TEXT, Kind.VARCHAR).containsAll(List.of(one, other));
     }
 
-    List<PgType> parameterTypes() {
-        return parameterTypes;
+    Parameters parameters() {
+        return described;
     }
 
     Reading reading() {

@@ -10,7 +10,6 @@ import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.shape.LiteralOperands;
-import io.tidewater.dialect.type.SqlType;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.duckdb.DuckQuery;
 import io.tidewater.pgsql.PgException;
@@ -139,10 +138,6 @@ final class QueryPlan {
         return fields;
     }
 
-    List<PgType> parameterTypes() {
-        return translation.parameterTypes().stream().map(QueryPlan::wireType).toList();
-    }
-
     /** Where a scan stands among {@link #requests}, or -1 if it reads a system table. */
     int requestIndex(int scan) {
         return mirroredScans.indexOf(scan);
@@ -209,10 +204,5 @@ final class QueryPlan {
                             .toList()));
         }
         return requests;
-    }
-
-    /** A parameter of a type that the protocol does not know travels as text, and is called so. */
-    private static PgType wireType(SqlType type) {
-        return PgType.byOid(type.oid()).filter(known -> known != PgType.UNKNOWN).orElse(PgType.TEXT);
     }
 }

@@ -16,6 +16,7 @@ import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,14 +70,14 @@ final class QuerySession implements Session {
             case Command.Select(String query) -> {
                 PreparedQuery prepared = runner.prepare(sql, query, declaredTypes);
                 yield statement(
-                        prepared.parameterTypes(),
+                        prepared.parameters(),
                         prepared::fields,
                         values -> select(prepared, values),
                         () -> runner.fixSnapshot(prepared));
             }
             case Command.Copy copy -> {
                 PreparedQuery prepared = runner.prepare(sql, copy.query(), declaredTypes);
-                yield statement(prepared.parameterTypes(), List::of, values -> {
+                yield statement(prepared.parameters(), List::of, values -> {
                     QueryRows rows = runner.run(prepared, values).started();
                     return new Result.CopyOut(rows.fields(), copy.options(), rows);
                 });
@@ -84,21 +85,25 @@ final class QuerySession implements Session {
             case Command.Explain explain -> {
                 PreparedQuery prepared = runner.prepare(sql, explain.query(), declaredTypes);
                 yield statement(
-                        prepared.parameterTypes(),
+                        prepared.parameters(),
                         () -> Explanation.FIELDS,
                         values -> runner.explain(prepared, values, explain));
             }
             case Command.Declare declare -> {
                 PreparedQuery prepared = runner.prepare(sql, declare.query(), declaredTypes);
-                yield statement(prepared.parameterTypes(), List::of, values -> declare(declare, prepared, values));
+                yield statement(prepared.parameters(), List::of, values -> declare(declare, prepared, values));
             }
             case Command.Fetch fetch ->
                 statement(
-                        declaredTypes,
+                        new PreparedQuery.Parameters(declaredTypes, Map.of()),
                         () -> fetch.move() ? List.of() : cursors.fields(fetch.cursor()),
                         _ -> cursors.fetch(fetch));
             case Command.Lock lock -> new LockStatement(declaredTypes, () -> lock(sql, lock));
-            case Command.Close close -> statement(declaredTypes, List::of, _ -> cursors.close(close.cursor()));
+            case Command.Close close ->
+                statement(
+                        new PreparedQuery.Parameters(declaredTypes, Map.of()),
+                        List::of,
+                        _ -> cursors.close(close.cursor()));
         };
     }
 
@@ -220,12 +225,12 @@ final class QuerySession implements Session {
     }
 
     private static Statement statement(
-            List<PgType> parameterTypes, Supplier<List<Field>> fields, Function<Values, Result> action) {
-        return statement(parameterTypes, fields, action, () -> {});
+            PreparedQuery.Parameters parameters, Supplier<List<Field>> fields, Function<Values, Result> action) {
+        return statement(parameters, fields, action, () -> {});
     }
 
     private static Statement statement(
-            List<PgType> parameterTypes,
+            PreparedQuery.Parameters parameters,
             Supplier<List<Field>> fields,
             Function<Values, Result> action,
             Runnable fixSnapshot) {
@@ -242,7 +247,12 @@ final class QuerySession implements Session {
 
             @Override
             public List<PgType> parameterTypes() {
-                return parameterTypes;
+                return parameters.types();
+            }
+
+            @Override
+            public Map<Integer, Field.Printed> printedParameters() {
+                return parameters.printed();
             }
 
             @Override
@@ -251,8 +261,8 @@ final class QuerySession implements Session {
             }
 
             @Override
-            public Result execute(Values parameters) {
-                return action.apply(parameters);
+            public Result execute(Values values) {
+                return action.apply(values);
             }
         };
     }

@@ -111,14 +111,8 @@ final class StatementScope {
             case "pg_roles" ->
                 new PrivilegeRows(namespace, rights).addRoles(shared.users().names(), rows);
             case "tidewater_sizes" -> new CatalogRows(namespace, rights, searchPath()).fillSizes(snapshot(), rows);
-            default -> {
-                var catalog = new CatalogRows(namespace, rights, searchPath());
-                if (DumpWarnings.isDump(client)) {
-                    catalog.fillForDump(table.name(), rows);
-                } else {
-                    catalog.fill(table.name(), rows);
-                }
-            }
+            default ->
+                new CatalogRows(namespace, rights, searchPath()).fill(table.name(), DumpWarnings.isDump(client), rows);
         }
         return rows;
     }

@@ -3,16 +3,19 @@ package io.tidewater.query.system;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.table.schema.CatalogFacts;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Generation;
 import io.tidewater.table.schema.NamingColumn;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type the one under its domain, if it has one
  * @param generation the expression of a column that is not stored here
+ * @param facts see {@link CatalogFacts}
  */
 record CatalogColumn(
         String name,
@@ -27,20 +31,22 @@ record CatalogColumn(
         int modifier,
         boolean notNull,
         long collation,
-        @Nullable String generation) {
+        @Nullable String generation,
+        Map<String, String> facts) {
     CatalogColumn(String name, SqlType type, int modifier) {
-        this(name, type, modifier, false, TypeRows.collation(type), null);
+        this(name, type, modifier, false, TypeRows.collation(type), null, Map.of());
     }
 
-    static CatalogColumn of(Column column, boolean constrained) {
+    static CatalogColumn of(Column column) {
         SqlType type = SqlType.of(column.type());
         return new CatalogColumn(
                 column.name(),
                 type,
                 column.attributes().get("modifier").map(Integer::valueOf).orElse(type.modifier()),
-                constrained && !column.nullable(),
+                !column.nullable(),
                 CollationAttributes.of(column).orElse(TypeRows.collation(type)),
-                null);
+                null,
+                CatalogFacts.of(column.attributes()));
     }
 
     /**
@@ -49,10 +55,10 @@ record CatalogColumn(
      */
     static NavigableMap<Integer, CatalogColumn> of(TableSchema table) {
         NavigableMap<Integer, CatalogColumn> columns = new TreeMap<>();
-        table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), of(column, true)));
+        table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), of(column)));
         for (NamingColumn column : NamingColumn.of(table)) {
             SqlType type = SqlType.parse(column.type());
-            columns.put(column.id(), new CatalogColumn(column.name(), type, -1, column.notNull(), 0, null));
+            columns.put(column.id(), new CatalogColumn(column.name(), type, -1, column.notNull(), 0, null, Map.of()));
         }
         Map<Integer, Generation> declared = new HashMap<>();
         Generation.of(table).forEach(generation -> declared.put(generation.id(), generation));
@@ -66,17 +72,60 @@ record CatalogColumn(
                     .ifPresent(expression -> columns.put(
                             column.id(),
                             new CatalogColumn(
-                                    column.name(), type, type.modifier(), false, generation.collation(), expression)));
+                                    column.name(),
+                                    type,
+                                    type.modifier(),
+                                    false,
+                                    generation.collation(),
+                                    expression,
+                                    Map.of())));
         }
         return columns;
     }
 
     /** By their numbers at the source. */
     static NavigableMap<Integer, CatalogColumn> of(SourceView view) {
-        NavigableMap<Integer, CatalogColumn> columns = new TreeMap<>();
-        MirroredViews.columns(view)
-                .forEach(column -> columns.put(
-                        columns.size() + 1, new CatalogColumn(column.name(), column.type(), column.modifier())));
+        return numbered(MirroredViews.columns(view).stream()
+                .map(column -> new CatalogColumn(column.name(), column.type(), column.modifier())));
+    }
+
+    /** The same, with the expressions of the generated columns that are stored here. A dump holds their values instead. */
+    static NavigableMap<Integer, CatalogColumn> of(TableSchema table, boolean forDump) {
+        NavigableMap<Integer, CatalogColumn> columns = of(table);
+        if (!forDump) {
+            Generation.of(table)
+                    .forEach(declared -> declared.expression()
+                            .ifPresent(expression -> columns.computeIfPresent(
+                                    declared.id(),
+                                    (_, it) -> new CatalogColumn(
+                                            it.name,
+                                            it.type,
+                                            it.modifier,
+                                            it.notNull,
+                                            it.collation,
+                                            expression,
+                                            it.facts))));
+        }
         return columns;
+    }
+
+    /** Numbered from 1. */
+    static NavigableMap<Integer, CatalogColumn> numbered(Stream<CatalogColumn> columns) {
+        NavigableMap<Integer, CatalogColumn> numbered = new TreeMap<>();
+        columns.forEach(column -> numbered.put(numbered.size() + 1, column));
+        return numbered;
+    }
+
+    /** Those of a feed or an index, which have no constraints. */
+    static NavigableMap<Integer, CatalogColumn> of(List<Column> columns) {
+        return numbered(columns.stream()
+                .map(column -> of(column))
+                .map(it -> new CatalogColumn(it.name, it.type, it.modifier, false, it.collation, null, Map.of())));
+    }
+
+    static NavigableMap<Integer, CatalogColumn> ofSystem(Relation relation) {
+        return numbered(SystemSchema.INSTANCE.columns(relation).stream()
+                .map(column -> new CatalogColumn(
+                        column.name(), column.type(), column.type().modifier())));
     }
 }

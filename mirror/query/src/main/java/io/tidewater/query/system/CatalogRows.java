@@ -9,6 +9,7 @@ import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.schema.CatalogFacts;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.Generation;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes, in PostgreSQL's catalog tables, the relations that one user may read. */
 public final class CatalogRows {
@@ -54,7 +56,21 @@ public final class CatalogRows {
     }
 
     private record Entry(
-            long oid, String schema, String name, char kind, boolean indexed, List<CatalogColumn> columns) {}
+            long oid,
+            String schema,
+            String name,
+            char kind,
+            boolean indexed,
+            NavigableMap<Integer, CatalogColumn> columns,
+            Map<String, String> facts) {
+        Entry(long oid, String schema, String name, char kind, NavigableMap<Integer, CatalogColumn> columns) {
+            this(oid, schema, name, kind, false, columns, Map.of());
+        }
+
+        int lastNumber() {
+            return columns.isEmpty() ? 0 : columns.lastKey();
+        }
+    }
 
     private final RelationNamespace namespace;
     private final Rights rights;
@@ -84,37 +100,34 @@ public final class CatalogRows {
                 SourceIdentifiers.rulesOf(namespace.server()).length()));
     }
 
-    /** The same as {@link #fill}, without what no dump could restore and yet others should see. */
-    public void fillForDump(String table, SystemRows out) {
-        if (table.equals("pg_constraint")) {
-            addConstraints(true, out);
-        } else {
-            fill(table, out);
-        }
-    }
-
-    /** Adds the rows of the named table, if it has any. */
-    public void fill(String table, SystemRows out) {
+    /**
+     * Adds the rows of the named table, if it has any.
+     *
+     * @param forDump whether to leave out what no dump could restore, such as a table's partitioning without its partitions
+     */
+    public void fill(String table, boolean forDump, SystemRows out) {
         switch (table) {
             case "pg_namespace" ->
                 schemas().forEach(name -> out.add().with("oid", schemaOid(name)).with("nspname", name));
             case "pg_class" -> {
                 Set<Long> linked = foreignKeys().tableOids();
                 Map<Long, List<String>> options = viewOptions();
-                entries()
+                entries(forDump)
                         .forEach(entry -> addClass(entry, out)
-                                .with("relhastriggers", linked.contains(entry.oid()))
+                                .with(forDump ? Map.of() : entry.facts())
+                                .with("relhastriggers", unlessUnknown(entry, linked.contains(entry.oid())))
                                 .with("reloptions", options.get(entry.oid())));
             }
             case "pg_attribute" -> {
                 Domains domains = domains();
-                entries().forEach(entry -> addAttributes(entry, domains, out));
+                TypeRows types = types();
+                entries(forDump).forEach(entry -> addAttributes(entry, domains, types, forDump, out));
             }
             case "pg_type" -> types().addTypes(out);
-            case "pg_range" -> TypeRows.addRanges(out);
+            case "pg_range" -> types().addRanges(out);
             case "pg_enum" -> types().addLabels(out);
             case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
-            case "pg_constraint" -> addConstraints(false, out);
+            case "pg_constraint" -> addConstraints(forDump, out);
             case "tidewater_foreign_key_columns" -> foreignKeys().addColumns(out);
             case "pg_description" -> addComments(out);
             case "tidewater_view_queries" ->
@@ -128,7 +141,7 @@ public final class CatalogRows {
                         .with("name", view.heading().name()));
             case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
             case "tidewater_visible" ->
-                entries().stream()
+                entries(forDump).stream()
                         .filter(this::isVisible)
                         .forEach(entry -> out.add().with("oid", entry.oid()));
             case "tidewater_partial" -> new PrivilegeRows(namespace, rights).addPartialRelations(out);
@@ -142,7 +155,7 @@ public final class CatalogRows {
                 viewDependencies().addDependencies(out);
             }
             case "pg_rewrite" -> viewDependencies().addRules(out);
-            case "pg_attrdef" -> addGenerations(out);
+            case "pg_attrdef" -> addGenerations(forDump, out);
             case "tidewater_generations" -> tables.forEach(each -> addDeclaredGenerations(each, out));
             case "pg_am" -> {
                 out.add().with("oid", HEAP).with("amname", "heap").with("amtype", "t");
@@ -209,17 +222,16 @@ public final class CatalogRows {
     }
 
     /** By these pg_dump has the restored table compute the columns, and does not read them. */
-    private void addGenerations(SystemRows out) {
+    private void addGenerations(boolean forDump, SystemRows out) {
         long oid = FIRST_GENERATION_OID;
         for (TableSchema table : tables) {
-            int number = 0;
-            for (CatalogColumn column : CatalogColumn.of(table).values()) {
-                number++;
+            for (var numbered : CatalogColumn.of(table, forDump).entrySet()) {
+                CatalogColumn column = numbered.getValue();
                 if (column.generation() != null) {
                     out.add()
                             .with("oid", oid++)
                             .with("adrelid", Part.TABLE.oid(table))
-                            .with("adnum", number)
+                            .with("adnum", numbered.getKey())
                             .with("adbin", column.generation());
                 }
             }
@@ -233,7 +245,7 @@ public final class CatalogRows {
             if (hasColumns(table, id)) {
                 out.add()
                         .with("relation", Part.TABLE.oid(table))
-                        .with("number", numbers(table, id).getFirst())
+                        .with("number", generation.id())
                         .with("expression", generation.expression().orElse(null));
             }
         }
@@ -280,7 +292,11 @@ public final class CatalogRows {
     }
 
     private TypeRows types() {
-        return new TypeRows(Stream.concat(tables.stream(), feeds.stream()).toList(), views, domains());
+        return new TypeRows(
+                namespace.database(),
+                Stream.concat(tables.stream(), feeds.stream()).toList(),
+                views,
+                domains());
     }
 
     private ViewDependencies viewDependencies() {
@@ -337,7 +353,7 @@ public final class CatalogRows {
                 out.add()
                         .with("objoid", Part.TABLE.oid(id))
                         .with("classoid", CatalogIds.BY_NAME.get("pg_class"))
-                        .with("objsubid", columnIds.indexOf(comment.columnId()) + 1)
+                        .with("objsubid", comment.columnId())
                         .with("description", comment.text());
             }
         }
@@ -347,15 +363,15 @@ public final class CatalogRows {
         return tables.stream().filter(table -> !table.hasRowId()).toList();
     }
 
-    private List<Entry> entries() {
+    private List<Entry> entries(boolean forDump) {
         List<Entry> entries = new ArrayList<>();
         for (Relation relation : SystemSchema.INSTANCE.relations()) {
-            List<CatalogColumn> columns = SystemSchema.INSTANCE.columns(relation).stream()
-                    .map(column -> new CatalogColumn(
-                            column.name(), column.type(), column.type().modifier()))
-                    .toList();
             entries.add(new Entry(
-                    SystemSchema.INSTANCE.oid(relation), relation.schema(), relation.name(), 'v', false, columns));
+                    SystemSchema.INSTANCE.oid(relation),
+                    relation.schema(),
+                    relation.name(),
+                    'v',
+                    CatalogColumn.ofSystem(relation)));
         }
         entries.removeIf(entry -> namespace.isMirrored(new QualifiedName(entry.schema(), entry.name())));
         for (TableSchema table : tables) {
@@ -367,45 +383,38 @@ public final class CatalogRows {
                     table.name(),
                     'r',
                     keyed,
-                    List.copyOf(CatalogColumn.of(table).values())));
+                    CatalogColumn.of(table, forDump),
+                    CatalogFacts.of(table.attributes())));
             if (keyed) {
                 entries.add(new Entry(
                         Part.INDEX.oid(table),
                         schema,
                         keyNames.get().of(table),
                         'i',
-                        false,
-                        attributes(table.keyColumns(), false)));
+                        CatalogColumn.of(table.keyColumns())));
             }
         }
         for (SourceView view : views) {
-            List<CatalogColumn> columns = List.copyOf(CatalogColumn.of(view).values());
+
             SourceView.Heading heading = view.heading();
-            entries.add(new Entry(Part.TABLE.oid(view.id()), heading.namespace(), heading.name(), 'v', false, columns));
+            entries.add(new Entry(
+                    Part.TABLE.oid(view.id()), heading.namespace(), heading.name(), 'v', CatalogColumn.of(view)));
         }
         for (TableSchema table : feeds) {
             var feed = new Mirrored(table, true);
             if (namespace.contains(feed)) {
                 entries.add(new Entry(
-                        Part.FEED.oid(table),
-                        table.namespace(),
-                        feed.name(),
-                        'v',
-                        false,
-                        attributes(feed.columns(), false)));
+                        Part.FEED.oid(table), table.namespace(), feed.name(), 'v', CatalogColumn.of(feed.columns())));
             }
         }
+        types().composites()
+                .forEach((type, fields) ->
+                        entries.add(new Entry(type.oid(), type.schema(), type.typeName(), 'c', fields)));
         return entries;
     }
 
-    private static List<CatalogColumn> attributes(List<Column> columns, boolean constrained) {
-        return columns.stream()
-                .map(column -> CatalogColumn.of(column, constrained))
-                .toList();
-    }
-
     private boolean isVisible(Entry entry) {
-        return entry.kind() == 'i'
+        return entry.kind() == 'i' || entry.kind() == 'c'
                 ? path.schemas().contains(entry.schema())
                 : namespace
                         .schemaOf(entry.name(), path)
@@ -420,28 +429,49 @@ public final class CatalogRows {
                 .with("relnamespace", schemaOid(entry.schema()))
                 .with("relam", entry.kind() == 'r' ? HEAP : entry.kind() == 'i' ? BTREE : 0)
                 .with("relkind", entry.kind())
-                .with("relhasindex", entry.indexed())
-                .with("relnatts", entry.columns().size());
+                .with(
+                        "reltype",
+                        entry.kind() == 'c' ? Long.valueOf(entry.oid()) : entry.kind() == 'i' ? Long.valueOf(0) : null)
+                .with("relhasindex", unlessUnknown(entry, entry.indexed()))
+                .with("relhasrules", unlessUnknown(entry, entry.kind() == 'v'))
+                .with("relreplident", entry.kind() == 'r' ? null : 'n')
+                .with("relnatts", entry.lastNumber());
     }
 
-    private static void addAttributes(Entry entry, Domains domains, SystemRows out) {
-        int number = 0;
-        for (CatalogColumn column : entry.columns()) {
-            out.add()
-                    .with("attrelid", entry.oid())
-                    .with("attname", column.name())
-                    .with("attnum", ++number)
+    /** Whether it has objects of a kind. A table that has none here may have some at the source. */
+    private static @Nullable Boolean unlessUnknown(Entry entry, boolean has) {
+        return has || entry.kind() != 'r' ? has : null;
+    }
+
+    /** A column that the mirror lacks shows as a dropped one. */
+    private static void addAttributes(Entry entry, Domains domains, TypeRows types, boolean forDump, SystemRows out) {
+        for (int number = 1; number <= entry.lastNumber(); number++) {
+            out.add().with("attrelid", entry.oid()).with("attnum", number);
+            CatalogColumn column = entry.columns().get(number);
+            if (column == null) {
+                out.with("attname", "........pg.dropped.%d........".formatted(number))
+                        .with("atttypid", 0)
+                        .with("attnotnull", false)
+                        .with("attisdropped", true);
+                continue;
+            }
+            Map<String, String> type = types.facts(column.type());
+            out.with("attname", column.name())
                     .with("atttypid", column.type().oid())
                     .with("atttypmod", column.modifier())
-                    .with("attlen", TypeRows.length(column.type()))
-                    .with("attstorage", TypeRows.length(column.type()) < 0 ? "x" : "p")
+                    .with("attlen", type.get("typlen"))
+                    .with("attbyval", type.get("typbyval"))
+                    .with("attalign", type.get("typalign"))
+                    .with("attstorage", type.get("typstorage"))
                     .with("attnotnull", column.notNull())
                     .with("atthasdef", column.generation() != null)
                     .with("attgenerated", column.generation() != null ? "s" : "")
-                    .with("attcollation", column.collation());
+                    .with("attcollation", column.collation())
+                    .with(forDump ? Map.of() : column.facts());
             domains.of(entry.oid(), number)
-                    .ifPresent(domain ->
-                            out.with("atttypid", domain.identity().oid()).with("atttypmod", -1));
+                    .ifPresent(domain -> out.with("atttypid", domain.identity().oid())
+                            .with("atttypmod", -1)
+                            .with("attndims", 0));
         }
     }
 
@@ -452,9 +482,12 @@ public final class CatalogRows {
                 .with("indrelid", Part.TABLE.oid(table))
                 .with("indnatts", zeros.size())
                 .with("indnkeyatts", zeros.size())
-                .with("indkey", numbers(table, table.keyColumnIds()))
-                .with("indcollation", zeros)
-                .with("indclass", zeros)
+                .with("indkey", table.keyColumnIds())
+                .with(
+                        "indcollation",
+                        table.keyColumns().stream()
+                                .map(column -> CatalogColumn.of(column).collation())
+                                .toList())
                 .with("indoption", zeros);
     }
 
@@ -470,7 +503,7 @@ public final class CatalogRows {
                 .with("connamespace", schemaOid(table.namespace()))
                 .with("conrelid", Part.TABLE.oid(table))
                 .with("conindid", Part.INDEX.oid(table))
-                .with("conkey", numbers(table, table.keyColumnIds()));
+                .with("conkey", table.keyColumnIds());
     }
 
     private void addKeyColumns(TableSchema table, SystemRows out) {
@@ -499,12 +532,6 @@ public final class CatalogRows {
 
     static boolean hasColumns(TableSchema table, List<Integer> ids) {
         return CatalogColumn.of(table).keySet().containsAll(ids);
-    }
-
-    /** Their {@code attnum}s, which have no gaps here. */
-    static List<Integer> numbers(TableSchema table, List<Integer> ids) {
-        NavigableMap<Integer, CatalogColumn> columns = CatalogColumn.of(table);
-        return ids.stream().map(id -> columns.headMap(id, true).size()).toList();
     }
 
     static List<String> names(TableSchema table, List<Integer> ids) {

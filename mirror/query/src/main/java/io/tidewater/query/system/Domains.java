@@ -74,7 +74,7 @@ final class Domains {
                             declared.parent().map(parent -> new QualifiedName(parent.namespace(), parent.name()))));
         }
         if (declared.held().isEmpty()) {
-            ofColumns.put(relation, columns.headMap(declared.columnId(), true).size(), name);
+            ofColumns.put(relation, declared.columnId(), name);
         }
     }
 

@@ -103,8 +103,8 @@ final class ForeignKeyRows {
                     .with("confupdtype", key.onUpdate())
                     .with("confdeltype", key.onDelete())
                     .with("confmatchtype", key.match())
-                    .with("conkey", CatalogRows.numbers(link.from, key.columnIds()))
-                    .with("confkey", CatalogRows.numbers(link.to, key.targetColumnIds()));
+                    .with("conkey", key.columnIds())
+                    .with("confkey", key.targetColumnIds());
         }
     }
 

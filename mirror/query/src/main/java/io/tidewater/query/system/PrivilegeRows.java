@@ -116,7 +116,7 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
             if (closed || filtered) {
                 out.add()
                         .with("relation", CatalogRows.Part.TABLE.oid(id))
-                        .with("number", place)
+                        .with("number", place == 0 ? 0 : columns.get(place - 1))
                         .with("closed", closed)
                         .with("filtered", filtered);
             }

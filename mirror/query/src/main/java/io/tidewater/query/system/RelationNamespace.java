@@ -17,6 +17,7 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.type.Field;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
@@ -49,6 +50,7 @@ public final class RelationNamespace {
     private final List<TableSchema> tables;
     private final Attributes database;
     private final MirroredViews views;
+    private final ColumnOrigins origins = new ColumnOrigins(this);
     private final MirroredFunctions functions;
     private final SourceNames sourceNames;
     private final AwaitedNames awaited;
@@ -130,6 +132,11 @@ public final class RelationNamespace {
         @Override
         public Optional<String> schemaOfType(String name) {
             return namespace.schemaOfType(name, path);
+        }
+
+        @Override
+        public Optional<Field.Origin> origin(Relation relation, String column) {
+            return namespace.origins.of(relation, column);
         }
 
         @Override
@@ -236,8 +243,9 @@ public final class RelationNamespace {
         this.database = database;
         views = new MirroredViews(tables, database);
         functions = new MirroredFunctions(database, views);
-        types = Suppliers.memoize(() ->
-                new TypeRows(tables, List.copyOf(views.all()), new Domains(database, tables, views.all())).names());
+        types = Suppliers.memoize(() -> new TypeRows(
+                        database, tables, List.copyOf(views.all()), new Domains(database, tables, views.all()))
+                .names());
         sourceNames = SourceNames.of(database);
         awaited = AwaitedNames.of(database);
         routines = SourceRoutine.byName(database);

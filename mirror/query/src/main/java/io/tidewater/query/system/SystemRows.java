@@ -51,6 +51,13 @@ public final class SystemRows {
         return this;
     }
 
+    /** Sets several columns of the newest row. */
+    @CanIgnoreReturnValue
+    public SystemRows with(Map<String, String> values) {
+        values.forEach(this::with);
+        return this;
+    }
+
     /** Every row: the query checks its conditions itself. */
     public Scan scan(ScanPlan plan) {
         var batch = new Batch(

@@ -51,7 +51,7 @@ final class SystemSchema {
         }
     }
 
-    private static String read(String file) {
+    static String read(String file) {
         try {
             return Resources.toString(Resources.getResource(SystemSchema.class, file), UTF_8);
         } catch (IOException e) {

@@ -1,11 +1,13 @@
 package io.tidewater.query.system;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Json;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
@@ -14,26 +16,39 @@ import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.pgsql.type.TypeIdentity;
 import io.tidewater.pgsql.type.UserType;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceType;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes PostgreSQL's own types, and those of the source database that some tables use. */
 public final class TypeRows {
     static final long DEFAULT_COLLATION = 100;
 
+    private static final Map<String, String> ENUM = Splitter.on(' ')
+            .withKeyValueSeparator('=')
+            .split(
+                    "typlen=4 typbyval=true typtype=e typcategory=E typispreferred=false typinput=enum_in typoutput=enum_out typreceive=enum_recv typsend=enum_send typalign=i typstorage=p");
+
     private final Map<UserType, SqlType> userTypes = new LinkedHashMap<>();
+    private final Map<UserType, SourceType> described = new HashMap<>();
+    private final Attributes database;
     private final Domains domains;
 
-    TypeRows(List<TableSchema> tables, List<SourceView> views, Domains domains) {
+    TypeRows(Attributes database, List<TableSchema> tables, List<SourceView> views, Domains domains) {
+        this.database = database;
         this.domains = domains;
         Stream<SqlType> ofTables = tables.stream()
                 .flatMap(table -> Stream.concat(
@@ -43,11 +58,59 @@ public final class TypeRows {
                 .flatMap(view -> MirroredViews.columns(view).stream())
                 .map(ResultColumn::type);
         Stream<SqlType> ofDomains = domains.all().stream().map(Domains.Domain::base);
-        Streams.concat(ofTables, ofViews, ofDomains).map(SqlType::scalar).forEach(type -> {
-            if (type.identity() instanceof UserType user && !domains.has(name(user))) {
-                userTypes.putIfAbsent(user, type);
-            }
-        });
+        Streams.concat(ofTables, ofViews, ofDomains).forEach(this::include);
+    }
+
+    private void include(SqlType type) {
+        if (type.scalar().identity() instanceof UserType user
+                && !domains.has(name(user))
+                && userTypes.putIfAbsent(user, type.scalar()) == null) {
+            SourceType.of(database, user).ifPresent(source -> {
+                described.put(user, source);
+                Streams.concat(
+                                source.fields().stream().flatMap(List::stream).map(SourceType.Field::type),
+                                source.bounds().stream(),
+                                source.partner().stream())
+                        .forEach(part -> include(SqlType.parse(part)));
+            });
+        }
+    }
+
+    /** By each composite type, its fields by their numbers. Its {@code typrelid} is the type's own id. */
+    Map<UserType, NavigableMap<Integer, CatalogColumn>> composites() {
+        Map<UserType, NavigableMap<Integer, CatalogColumn>> all = new HashMap<>();
+        described.forEach((type, source) -> source.fields().ifPresent(fields -> {
+            NavigableMap<Integer, CatalogColumn> columns = new TreeMap<>();
+            fields.forEach(field -> columns.put(
+                    field.number(), new CatalogColumn(field.name(), SqlType.parse(field.type()), field.modifier())));
+            all.put(type, columns);
+        }));
+        return all;
+    }
+
+    /** What {@code pg_type} says of how a type is stored and called. A column that it lacks is not known. */
+    Map<String, String> facts(SqlType type) {
+        if (!(type.scalar().identity() instanceof UserType user)) {
+            return BuiltInTypes.row(type.oid());
+        } else if (type.is(Kind.ARRAY)) {
+            // An array is aligned as an int, unless its elements need more.
+            String align = facts(type.scalar()).get("typalign");
+            Map<String, String> facts = new HashMap<>(
+                    BuiltInTypes.row("d".equals(align) ? PgType.INT8_ARRAY.oid() : PgType.INT4_ARRAY.oid()));
+            facts.computeIfPresent("typalign", (_, usual) -> align == null ? null : usual);
+            return facts;
+        }
+        return user.isEnum()
+                ? ENUM
+                : Optional.ofNullable(described.get(user))
+                        .map(SourceType::catalog)
+                        .orElse(Map.of());
+    }
+
+    private String arrayName(TypeIdentity type) {
+        return Optional.ofNullable(type instanceof UserType user ? described.get(user) : null)
+                .flatMap(SourceType::arrayName)
+                .orElse("_" + type.typeName());
     }
 
     private List<UserType> identities() {
@@ -74,6 +137,11 @@ public final class TypeRows {
                 both.put(shown + brackets, oid);
                 both.put(full + brackets, oid);
             });
+            var array = new QualifiedName(type.schema(), arrayName(type));
+            both.putIfAbsent(array.printed(), type.arrayOid());
+            if (isVisible.test(name(type))) {
+                both.putIfAbsent(Quoting.identifierIfNeeded(array.name()), type.arrayOid());
+            }
         }
         return Json.text(both);
     }
@@ -98,12 +166,10 @@ public final class TypeRows {
         for (SqlType type : Iterables.concat(SqlTypes.builtIn(), userTypes.values())) {
             TypeIdentity identity = type.identity();
             long schema = CatalogRows.schemaOid(identity instanceof UserType user ? user.schema() : "pg_catalog");
-            char category = category(type);
-            add(type, identity.typeName(), out)
-                    .with("typnamespace", schema)
-                    .with("typarray", identity.arrayOid())
-                    .with("typcategory", category)
-                    .with("typtype", "ERP".indexOf(category) >= 0 ? Character.toLowerCase(category) : 'b');
+            add(type, identity.typeName(), out).with("typnamespace", schema).with("typarray", identity.arrayOid());
+            if (identity instanceof UserType user && !user.isEnum()) {
+                out.with("typrelid", relationOf(user));
+            }
             if (identity.arrayOid() != 0) {
                 addArray(type, schema, out);
             }
@@ -111,12 +177,20 @@ public final class TypeRows {
         domains.all().forEach(domain -> addDomain(domain, out));
     }
 
+    /** Null if it is the row of a table, or not yet described. */
+    private @Nullable Integer relationOf(UserType type) {
+        SourceType source = described.get(type);
+        if (source != null && source.fields().isPresent()) {
+            return type.oid();
+        }
+        return source == null || "c".equals(source.catalog().get("typtype")) ? null : 0;
+    }
+
     @CanIgnoreReturnValue
-    private static SystemRows addArray(SqlType element, long schema, SystemRows out) {
-        return add(element.array(), "_" + element.identity().typeName(), out)
+    private SystemRows addArray(SqlType element, long schema, SystemRows out) {
+        return add(element.array(), arrayName(element.identity()), out)
                 .with("typnamespace", schema)
-                .with("typelem", element.identity().oid())
-                .with("typcategory", 'A');
+                .with("typelem", element.identity().oid());
     }
 
     private void addDomain(Domains.Domain domain, SystemRows out) {
@@ -128,7 +202,8 @@ public final class TypeRows {
                 .with("oid", identity.oid())
                 .with("typnamespace", schema)
                 .with("typarray", identity.arrayOid())
-                .with("typcategory", base.is(Kind.ARRAY) ? 'A' : category(base))
+                .with("typelem", 0)
+                .with("typispreferred", false)
                 .with("typtype", 'd')
                 .with("typinput", "domain_in")
                 .with("typreceive", "domain_recv")
@@ -136,14 +211,11 @@ public final class TypeRows {
                 .with("typtypmod", parent.isPresent() ? -1 : domain.modifier())
                 .with("typndims", base.is(Kind.ARRAY) && parent.isEmpty() ? 1 : 0)
                 .with("typnotnull", domain.notNull());
-        addArray(SqlType.opaque(identity), schema, out).with("typcollation", collation(base));
-    }
-
-    private static String functionPrefix(SqlType type) {
-        if (type.is(Kind.ARRAY) && !type.isVector()) {
-            return "array_";
-        }
-        return type.is(Kind.ENUM) ? "enum_" : type.identity().typeName();
+        addArray(SqlType.opaque(identity), schema, out)
+                .with("typcollation", collation(base))
+                .with(
+                        "typalign",
+                        facts(base.is(Kind.ARRAY) ? base : base.array()).get("typalign"));
     }
 
     /** By these pg_dump writes an enum or a domain before a domain over it. */
@@ -158,18 +230,27 @@ public final class TypeRows {
         }
     }
 
-    static void addRanges(SystemRows out) {
-        for (PrintedType range : PrintedType.values()) {
-            range.bounds()
-                    .ifPresent(bounds -> out.add()
+    void addRanges(SystemRows out) {
+        for (PrintedType multirange : PrintedType.values()) {
+            multirange
+                    .ranges()
+                    .ifPresent(range -> out.add()
                             .with("rngtypid", range.oid())
-                            .with("rngsubtype", bounds.oid())
-                            .with(
-                                    "rngmultitypid",
-                                    PrintedType.valueOf(range.name().replace("RANGE", "MULTIRANGE"))
-                                            .oid())
+                            .with("rngsubtype", range.bounds().orElseThrow().oid())
+                            .with("rngmultitypid", multirange.oid())
                             .with("rngcollation", 0));
         }
+        described.forEach((type, source) -> source.bounds()
+                .map(SqlType::parse)
+                .ifPresent(bounds -> out.add()
+                        .with("rngtypid", type.oid())
+                        .with("rngsubtype", bounds.oid())
+                        .with(
+                                "rngmultitypid",
+                                source.partner()
+                                        .map(name -> SqlType.parse(name).oid())
+                                        .orElse(null))
+                        .with("rngcollation", collation(bounds) == 0 ? 0 : null)));
     }
 
     void addLabels(SystemRows out) {
@@ -184,49 +265,19 @@ public final class TypeRows {
         });
     }
 
-    private static SystemRows add(SqlType type, String name, SystemRows out) {
-        String functionPrefix = functionPrefix(type);
+    private SystemRows add(SqlType type, String name, SystemRows out) {
         return out.add()
+                .with(facts(type))
                 .with("oid", type.oid())
                 .with("typname", name)
                 .with("typdelim", type.scalar().identity().delimiter())
-                .with("typlen", length(type))
-                .with("typstorage", length(type) < 0 ? "x" : "p")
-                .with("typinput", functionPrefix + "in")
-                .with("typoutput", functionPrefix + "out")
-                .with("typreceive", functionPrefix + "recv")
-                .with("typsend", functionPrefix + "send")
                 .with("typcollation", collation(type));
     }
 
-    private static char category(SqlType type) {
-        Kind kind = type.kind();
-        if (type.identity().arrayOid() == 0 || type.identity() == PrintedType.RECORD) {
-            return 'P';
-        } else if (type.identity() instanceof PrintedType printed
-                && printed.bounds().isPresent()) {
-            return 'R';
-        } else if (type.identity() == PrintedType.INET || type.identity() == PrintedType.CIDR) {
-            return 'I';
-        }
-        return switch (kind) {
-            case ARRAY -> 'A';
-            case BOOL -> 'B';
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 'D';
-            case ENUM -> 'E';
-            case INTERVAL -> 'T';
-            default ->
-                kind.isNumber() || type.identity() == PrintedType.MONEY || kind.isObjectId()
-                        ? 'N'
-                        : kind.isString() ? 'S' : 'U';
-        };
-    }
-
-    static int length(SqlType type) {
-        return PgType.byOid(type.oid()).map(PgType::size).orElse(-1);
-    }
-
     static long collation(SqlType type) {
-        return type.scalar().kind().isString() ? DEFAULT_COLLATION : 0;
+        if (type.scalar().is(Kind.NAME)) {
+            return Collations.C;
+        }
+        return type.scalar().kind().isString() || type.scalar().isCitext() ? DEFAULT_COLLATION : 0;
     }
 }

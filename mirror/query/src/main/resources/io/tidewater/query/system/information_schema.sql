@@ -12,7 +12,7 @@ SELECT
   n.nspname AS table_schema,
   c.relname AS table_name,
   CASE
-    WHEN c.relkind = 'r' THEN 'BASE TABLE'
+    WHEN c.relkind IN ('r', 'p') THEN 'BASE TABLE'
     ELSE 'VIEW'
   END::varchar AS table_type,
   'NO'::varchar AS is_insertable_into,
@@ -21,7 +21,7 @@ FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 WHERE
-  c.relkind <> 'i';
+  c.relkind NOT IN ('i', 'c');
 
 CREATE VIEW information_schema.views AS
 SELECT
@@ -86,8 +86,14 @@ SELECT
   current_database() AS udt_catalog,
   tn.nspname AS udt_schema,
   t.typname AS udt_name,
-  'NO'::varchar AS is_identity,
-  NULL::varchar AS identity_generation,
+  CASE
+    WHEN a.attidentity = '' THEN 'NO'
+    ELSE 'YES'
+  END::varchar AS is_identity,
+  CASE a.attidentity
+    WHEN 'a' THEN 'ALWAYS'
+    WHEN 'd' THEN 'BY DEFAULT'
+  END::varchar AS identity_generation,
   CASE
     WHEN g.relation IS NULL THEN 'NEVER'
     ELSE 'ALWAYS'
@@ -107,7 +113,7 @@ FROM
   LEFT JOIN pg_catalog.tidewater_generations g ON g.relation = a.attrelid
   AND g.number = a.attnum
 WHERE
-  c.relkind <> 'i'
+  c.relkind NOT IN ('i', 'c')
   AND NOT EXISTS (
     SELECT
     FROM

@@ -1,22 +1,22 @@
 -- What clients read of PostgreSQL 15's catalog. SystemSchema parses this file, and CatalogRows fills the tables.
--- A table that nothing fills is empty, because a mirror has no such objects. The session computes each function
--- whose language is internal.
+-- A table that nothing fills is empty, because a mirror has no such objects. A column has a default only if that is true
+-- of every row that leaves it alone, and is otherwise null. The session computes each function whose language is internal.
 CREATE TABLE pg_catalog.pg_namespace (oid oid, nspname name, nspowner oid DEFAULT 10, nspacl text[]);
 
 CREATE TABLE pg_catalog.pg_class (
   oid oid,
   relname name,
   relnamespace oid,
-  reltype oid DEFAULT 0,
+  reltype oid,
   reloftype oid DEFAULT 0,
   relowner oid DEFAULT 10,
   relam oid DEFAULT 0,
-  relfilenode oid DEFAULT 0,
+  relfilenode oid,
   reltablespace oid DEFAULT 0,
-  relpages int4 DEFAULT 0,
-  reltuples float4 DEFAULT '-1',
-  relallvisible int4 DEFAULT 0,
-  reltoastrelid oid DEFAULT 0,
+  relpages int4,
+  reltuples float4,
+  relallvisible int4,
+  reltoastrelid oid,
   relhasindex bool DEFAULT false,
   relisshared bool DEFAULT false,
   relpersistence "char" DEFAULT 'p',
@@ -25,18 +25,18 @@ CREATE TABLE pg_catalog.pg_class (
   relchecks int2 DEFAULT 0,
   relhasrules bool DEFAULT false,
   relhastriggers bool DEFAULT false,
-  relhassubclass bool DEFAULT false,
+  relhassubclass bool,
   relrowsecurity bool DEFAULT false,
   relforcerowsecurity bool DEFAULT false,
   relispopulated bool DEFAULT true,
-  relreplident "char" DEFAULT 'd',
+  relreplident "char",
   relispartition bool DEFAULT false,
   relrewrite oid DEFAULT 0,
   relacl text[],
   reloptions text[],
   relpartbound text,
-  relfrozenxid oid DEFAULT 0,
-  relminmxid oid DEFAULT 0
+  relfrozenxid oid,
+  relminmxid oid
 );
 
 CREATE TABLE pg_catalog.pg_attribute (
@@ -49,13 +49,13 @@ CREATE TABLE pg_catalog.pg_attribute (
   attndims int4 DEFAULT 0,
   attcacheoff int4 DEFAULT '-1',
   atttypmod int4,
-  attbyval bool DEFAULT false,
-  attalign "char" DEFAULT 'i',
-  attstorage "char" DEFAULT 'p',
+  attbyval bool,
+  attalign "char",
+  attstorage "char",
   attcompression "char" DEFAULT '',
   attnotnull bool,
   atthasdef bool DEFAULT false,
-  atthasmissing bool DEFAULT false,
+  atthasmissing bool,
   attidentity "char" DEFAULT '',
   attgenerated "char" DEFAULT '',
   attisdropped bool DEFAULT false,
@@ -74,10 +74,10 @@ CREATE TABLE pg_catalog.pg_type (
   typnamespace oid DEFAULT 11,
   typowner oid DEFAULT 10,
   typlen int2,
-  typbyval bool DEFAULT false,
-  typtype "char" DEFAULT 'b',
+  typbyval bool,
+  typtype "char",
   typcategory "char",
-  typispreferred bool DEFAULT false,
+  typispreferred bool,
   typisdefined bool DEFAULT true,
   typdelim "char" DEFAULT ',',
   typrelid oid DEFAULT 0,
@@ -87,8 +87,8 @@ CREATE TABLE pg_catalog.pg_type (
   typoutput name,
   typreceive name,
   typsend name,
-  typalign "char" DEFAULT 'i',
-  typstorage "char" DEFAULT 'p',
+  typalign "char",
+  typstorage "char",
   typnotnull bool DEFAULT false,
   typbasetype oid DEFAULT 0,
   typtypmod int4 DEFAULT '-1',
@@ -109,12 +109,12 @@ CREATE TABLE pg_catalog.pg_index (
   indisprimary bool DEFAULT true,
   indisexclusion bool DEFAULT false,
   indimmediate bool DEFAULT true,
-  indisclustered bool DEFAULT false,
+  indisclustered bool,
   indisvalid bool DEFAULT true,
-  indcheckxmin bool DEFAULT false,
+  indcheckxmin bool,
   indisready bool DEFAULT true,
   indislive bool DEFAULT true,
-  indisreplident bool DEFAULT false,
+  indisreplident bool,
   indkey int2vector,
   indcollation oidvector,
   indclass oidvector,
@@ -177,8 +177,8 @@ CREATE TABLE pg_catalog.pg_database (
   datctype text DEFAULT 'C.UTF-8',
   daticulocale text,
   datacl text[],
-  datfrozenxid oid DEFAULT 0,
-  datminmxid oid DEFAULT 0,
+  datfrozenxid oid,
+  datminmxid oid,
   datcollversion text
 );
 
@@ -204,9 +204,9 @@ CREATE TABLE pg_catalog.pg_settings (
   unit text,
   category text,
   short_desc text,
-  context text DEFAULT 'user',
-  vartype text DEFAULT 'string',
-  source text DEFAULT 'session'
+  context text,
+  vartype text,
+  source text
 );
 
 CREATE TABLE pg_catalog.pg_stat_activity (
@@ -400,14 +400,14 @@ SELECT
   'tidewater'::name AS tableowner,
   NULL::name AS tablespace,
   c.relhasindex AS hasindexes,
-  false AS hasrules,
-  false AS hastriggers,
-  false AS rowsecurity
+  c.relhasrules AS hasrules,
+  c.relhastriggers AS hastriggers,
+  c.relrowsecurity AS rowsecurity
 FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 WHERE
-  c.relkind = 'r';
+  c.relkind IN ('r', 'p');
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT
@@ -433,21 +433,21 @@ FROM
 WHERE
   ordinal = 1;
 
--- As on a standby, nothing is counted.
+-- The source's statistics are not mirrored.
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT
   c.oid AS relid,
   n.nspname AS schemaname,
   c.relname,
-  0::int8 AS n_live_tup,
-  0::int8 AS n_dead_tup,
+  NULL::int8 AS n_live_tup,
+  NULL::int8 AS n_dead_tup,
   NULL::timestamptz AS last_analyze,
   NULL::timestamptz AS last_autoanalyze
 FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 WHERE
-  c.relkind = 'r';
+  c.relkind IN ('r', 'p');
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT
@@ -544,7 +544,7 @@ CREATE FUNCTION pg_advisory_unlock_all() RETURNS text RETURN '';
 
 CREATE FUNCTION pg_encoding_to_char (int4) RETURNS name RETURN CASE
   WHEN $1 = 6 THEN 'UTF8'
-  ELSE ''
+  WHEN $1 < 0 THEN ''
 END;
 
 CREATE FUNCTION pg_my_temp_schema() RETURNS oid RETURN 0;
@@ -579,7 +579,15 @@ AND $1 IN (
     pg_catalog.pg_type
 );
 
-CREATE FUNCTION pg_collation_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
+CREATE FUNCTION pg_collation_is_visible(oid) RETURNS bool RETURN (
+  SELECT
+    bool_or(nspname = ANY (current_schemas(true)))
+  FROM
+    pg_catalog.pg_collation c
+    JOIN pg_catalog.pg_namespace n ON n.oid = collnamespace
+  WHERE
+    c.oid = $1
+);
 
 CREATE FUNCTION pg_function_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
 
@@ -632,7 +640,7 @@ CREATE FUNCTION pg_get_expr(text, oid) RETURNS text RETURN "#as_printed" ($1);
 
 CREATE FUNCTION pg_get_expr(text, oid, bool) RETURNS text RETURN pg_get_expr($1, $2);
 
-CREATE FUNCTION pg_relation_is_publishable (oid) RETURNS bool RETURN false;
+CREATE FUNCTION pg_relation_is_publishable (oid) RETURNS bool RETURN NULL;
 
 CREATE TABLE pg_catalog.tidewater_sizes (oid oid, bytes int8);
 
@@ -659,7 +667,7 @@ CREATE FUNCTION pg_database_size(name) RETURNS int8 RETURN (
     pg_catalog.tidewater_sizes
 );
 
-CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN 0;
+CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN NULL;
 
 -- What the user may read only in part. Number 0 is the relation itself.
 CREATE TABLE pg_catalog.tidewater_partial (relation oid, number int2, closed bool, filtered bool);

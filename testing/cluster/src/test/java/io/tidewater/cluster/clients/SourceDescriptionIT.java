@@ -11,7 +11,10 @@ import io.tidewater.testkit.corpus.Probe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ParameterMetaData;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.jdbc.PgResultSetMetaData;
 
 /** What queries learn of a PostgreSQL 18 in the locale en_US: its names, types and collations, and only as far as they are granted. */
 class SourceDescriptionIT {
@@ -43,6 +47,11 @@ class SourceDescriptionIT {
             CREATE VIEW admitted AS SELECT id, stage FROM patients WHERE diagnosis <> 'flu';
             CREATE VIEW diagnosed AS SELECT id, diagnosis FROM patients;
             CREATE VIEW invoked WITH (security_invoker) AS SELECT id FROM patients;
+            CREATE TYPE grade AS ENUM ('a'); CREATE TYPE place AS (street text, house int8, grade grade); CREATE TYPE span AS RANGE (subtype = float8);
+            CREATE TABLE facts (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY CHECK (id > 0), gone int, n int8 DEFAULT 1, tags text[][], place place, places place[],
+              span span, slots int4multirange, at point, who name, twice int GENERATED ALWAYS AS (id * 2) STORED) PARTITION BY LIST (id);
+            ALTER TABLE facts DROP gone, ALTER tags SET STORAGE MAIN; CREATE TABLE facts_1 PARTITION OF facts DEFAULT;
+            INSERT INTO facts (slots) VALUES ('{[1,3),[5,)}'); ANALYZE facts;
             INSERT INTO leads VALUES (1, 'old', 1, 'x'), (2, 'new', 2, 'z');
             INSERT INTO sales.leads VALUES (1, 'new', '{old}', 'sales.leads'), (2, 'old', NULL, 'leads'), (3, 'old', NULL, 'sizes')""";
 
@@ -92,6 +101,92 @@ class SourceDescriptionIT {
     void theAnswerIsThatOfTheSource(String query) {
         assertThat(psql(live(), query).succeeded().out())
                 .isEqualTo(psql(postgres.url("shop"), query).succeeded().out());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                """
+        SELECT attnum, attname, attisdropped, attndims, atthasdef, attidentity, attgenerated FROM pg_attribute
+        WHERE attrelid = 'facts'::regclass AND attnum > 0 ORDER BY 1""",
+                """
+        SELECT attname, attlen, attbyval, attalign, attstorage, attcollation FROM pg_attribute
+        WHERE attrelid IN ('facts'::regclass, 'place'::regclass) AND attnum > 0 AND NOT attisdropped ORDER BY 1""",
+                "SELECT column_name, ordinal_position, is_identity, identity_generation FROM information_schema.columns WHERE table_name IN ('facts', 'place') ORDER BY 2",
+                "SELECT relname, relkind, relchecks, relnatts, relrowsecurity FROM pg_class WHERE relname IN ('facts', 'place', 'coded') ORDER BY 1",
+                """
+        SELECT typname, typtype, typcategory, typlen, typbyval, typalign, typstorage, typispreferred, typinput::text, typsend::text, typrelid <> 0, typelem::regtype
+        FROM pg_type WHERE typname ~ '^_?(place|span|span_multirange|grade|int4multirange|point|name|text|int8|varbit|money|timetz|oidvector|due)$' ORDER BY 1""",
+                "SELECT rngtypid::regtype::text, rngsubtype::regtype, rngmultitypid::regtype FROM pg_range ORDER BY 1",
+                "SELECT '_place'::regtype, 'sales._stage'::regtype"
+            })
+    void theCatalogStatesTheSourcesFacts(String query) {
+        assertThat(psql(live(), query).succeeded().out())
+                .isEqualTo(psql(postgres.url("shop"), query).succeeded().out());
+    }
+
+    @Test
+    void whatTheMirrorDoesNotKnowIsNull() {
+        assertThat(psql(live(), """
+                SELECT num_nonnulls(n_live_tup, n_dead_tup, reltuples, relpages, relhastriggers, relhassubclass, reltype)
+                FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE c.relname = 'facts'""").succeeded().out()).isEqualTo("0\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id AS number, n + 1, tags, who FROM facts WHERE id = ?",
+                "SELECT x, count(*) FROM (SELECT stage AS x FROM leads) l WHERE x = ANY (?) AND x <> ? GROUP BY 1",
+                "WITH w AS (TABLE coded) SELECT * FROM w JOIN parcels USING (id)",
+                "SELECT * FROM leads a FULL JOIN patients b USING (id) WHERE ?::inet << '10.0.0.0/8'",
+                "SELECT id FROM leads UNION SELECT id FROM leads",
+                "SELECT a, c, h, i FROM sizes"
+            })
+    void fieldsAndParametersAreDescribedAsAtTheSource(String query) throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection live = cluster.mirror("live")) {
+            assertThat(description(live, query)).isEqualTo(description(source, query));
+        }
+    }
+
+    private static List<String> description(Connection connection, String query) throws SQLException {
+        List<String> facts = new ArrayList<>();
+        try (PreparedStatement statement = connection.prepareStatement(query)) {
+            ParameterMetaData parameters = statement.getParameterMetaData();
+            for (int i = 1; i <= parameters.getParameterCount(); i++) {
+                facts.add(parameters.getParameterTypeName(i));
+            }
+            var fields = (PgResultSetMetaData) statement.getMetaData();
+            for (int i = 1; i <= fields.getColumnCount(); i++) {
+                facts.add("%s.%s null=%d (%d, %d)"
+                        .formatted(
+                                fields.getBaseTableName(i),
+                                fields.getBaseColumnName(i),
+                                fields.isNullable(i),
+                                fields.getPrecision(i),
+                                fields.getScale(i)));
+            }
+        }
+        return facts;
+    }
+
+    @Test
+    void aDriverSendsTheSourcesOwnTypesInBinary() {
+        String script = """
+                import psycopg, struct, sys
+                link = psycopg.connect(sys.argv[1], autocommit=True)
+                stage, stages = link.execute("SELECT oid, typarray FROM pg_type WHERE oid = 'stage'::regtype").fetchone()
+                link.pgconn.prepare(b"q", b'''
+                    SELECT count(*)::text, $3::inet::text, $4::int4range::text, (SELECT slots FROM facts)
+                    FROM leads WHERE stage = ANY ($1) AND stage <> $2''', [stages])
+                row = link.pgconn.exec_prepared(b"q", [
+                    struct.pack("!6i3si", 1, 1, stage, 2, 1, 3, b"old", -1), b"new",
+                    bytes([2, 8, 0, 4, 10, 1, 2, 3]), struct.pack("!b4i", 2, 4, 1, 4, 5)], [1] * 4, 1)
+                print(row.error_message or [row.get_value(0, i) for i in range(4)])""";
+
+        assertThat(python(script, live()))
+                .isEqualTo(python(script, postgres.url("shop")))
+                .startsWith("[b'1', b'10.1.2.3/8', b'[1,5)'");
     }
 
     @Test
@@ -195,6 +290,13 @@ class SourceDescriptionIT {
         assertThat(psql(ana, "SELECT count(*), enum_range(NULL::finding) FROM admitted")
                         .err())
                 .contains("0A000");
+    }
+
+    private static String python(String script, String url) {
+        return TestCluster.execute(new ProcessBuilder(
+                        TestCluster.ROOT.resolve(".tools/python/bin/python").toString(), "-c", script, url))
+                .succeeded()
+                .out();
     }
 
     private static String live() {
