@@ -14,6 +14,6 @@ An uncorrelated one becomes a materialized table. In any other, `Ties` fixes the
 
 **Cost.** Such a statement is written twice, and its correlated subqueries sort by more keys.
 
-**Not covered.** A row compared with `IN (SELECT … LIMIT n)` reads the subquery once for a match and again for nulls.
+**Later.** A row compared with `IN (SELECT … LIMIT n)` read the subquery once for a match and again for nulls. Such a subquery is now a shared table (`DifferentialTest.aRowIsComparedWithOneChoiceOfALimitedSubquery`).
 
 **Tried to break it.** A tester (a model) found that [a fallback lost its place](fallback-arm-was-sorted-by-value.md) within `nullif` and `CASE`. The sort also costs: `to_json` of one row among 600,000, for three outer rows, took 9.8 s against 2.2 s in 0.3.0. A control suggests that load was half of that ratio.

@@ -412,6 +412,21 @@ class DifferentialTest {
     }
 
     @Test
+    void aFunctionIsNotNamedByItsId() {
+        assertThat(DuckDbMirror.typeOrState("SELECT 1242::regproc")).isEqualTo("0A000");
+    }
+
+    /** Whichever row is chosen, the test is true or unknown. Two choices could make it false. */
+    @Test
+    void aRowIsComparedWithOneChoiceOfALimitedSubquery() {
+        var query = Probe.of(
+                "SELECT ((1, 1) IN (SELECT 1, nullif(id % 2, 0) FROM pairs ORDER BY random() LIMIT 1)) IS NOT FALSE");
+        for (int i = 0; i < 30; i++) {
+            assertThat(mirror.answer(query, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, query));
+        }
+    }
+
+    @Test
     void aLaterByteOfANameIsRefused() {
         assertThat(DuckDbMirror.typeOrState("SELECT ('ab'::name)[1]")).isEqualTo("0A000");
     }

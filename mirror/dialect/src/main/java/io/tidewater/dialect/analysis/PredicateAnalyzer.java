@@ -9,6 +9,7 @@ import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -20,12 +21,16 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Analyzes operators and tests, on single values and on rows of them. */
 final class PredicateAnalyzer {
@@ -221,8 +226,9 @@ final class PredicateAnalyzer {
      *     not be paired.
      */
     private Expr anyRow(Query query, Function<List<Expr>, Expr> test, List<Expr> compared) {
+        Supplier<Input> readings = readings(query);
         Function<BiFunction<Expr, List<Expr>, List<Expr>>, Expr> exists = conditions -> {
-            Input rows = expressions.rows(query).asInput(functions);
+            Input rows = readings.get();
             List<Expr> row =
                     rows.names().columns().stream().map(NamedValue::value).toList();
             Expr holds = test.apply(row);
@@ -237,6 +243,25 @@ final class PredicateAnalyzer {
                         exists.apply((holds, _) -> List.of(hasNull(compared), Core.isNull(holds))),
                         exists.apply((holds, row) -> List.of(hasNull(row), Core.isNull(holds)))));
         return Call.of(Core.TRUE_OR_UNKNOWN, SqlType.BOOL, found, unknown);
+    }
+
+    /** The rows of a query for each of several readers. If it chooses among rows, all see one choice. */
+    private Supplier<Input> readings(Query query) {
+        Input rows = expressions.rows(query).asInput(functions);
+        List<Plan> steps = new ArrayList<>();
+        rows.plan().walk(steps::add);
+        if (steps.stream()
+                .anyMatch(step -> step instanceof Plan.Select select
+                        && (select.arrangement().isCut()
+                                || !select.arrangement().distinctOn().isEmpty()))) {
+            var shared = new CommonTable(rows.plan(), true);
+            return () -> rows.through(shared.refer());
+        }
+        Iterator<Input> each = Stream.concat(
+                        Stream.of(rows),
+                        Stream.generate(() -> expressions.rows(query).asInput(functions)))
+                .iterator();
+        return each::next;
     }
 
     private static Expr hasNull(List<Expr> fields) {

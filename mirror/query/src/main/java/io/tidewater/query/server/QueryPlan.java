@@ -15,7 +15,6 @@ import io.tidewater.engine.duckdb.DuckQuery;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.Field;
-import io.tidewater.pgsql.type.PgType;
 import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.RelationNamespace;

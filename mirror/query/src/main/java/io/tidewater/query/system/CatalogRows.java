@@ -414,7 +414,7 @@ public final class CatalogRows {
     }
 
     private boolean isVisible(Entry entry) {
-        return entry.kind() == 'i' || entry.kind() == 'c'
+        return (entry.kind() == 'i' || entry.kind() == 'c')
                 ? path.schemas().contains(entry.schema())
                 : namespace
                         .schemaOf(entry.name(), path)
@@ -440,7 +440,7 @@ public final class CatalogRows {
 
     /** Whether it has objects of a kind. A table that has none here may have some at the source. */
     private static @Nullable Boolean unlessUnknown(Entry entry, boolean has) {
-        return has || entry.kind() != 'r' ? has : null;
+        return (has || entry.kind() != 'r') ? has : null;
     }
 
     /** A column that the mirror lacks shows as a dropped one. */
