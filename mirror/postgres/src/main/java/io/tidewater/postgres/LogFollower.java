@@ -80,14 +80,14 @@ final class LogFollower implements AutoCloseable {
 
     private final Environment environment;
     private final Start start;
-    private final RereadHints lessons;
+    private final RereadHints hints;
     private final CatalogStore catalogs;
     private final SourceDatabase database;
     private final Timelines lineage;
     private final PrimaryWatch primaryWatch;
     private final MirrorWriter mirrorWriter;
     private final MirrorCatalog catalog;
-    private final InPlaceDdl upkeep;
+    private final InPlaceDdl ddl;
     private final Housekeeper housekeeper;
     private final Copier copier;
     private final StreamWaits waits;
@@ -120,7 +120,7 @@ final class LogFollower implements AutoCloseable {
     LogFollower(
             NodeContext context,
             Start start,
-            RereadHints lessons,
+            RereadHints hints,
             CatalogStore catalogs,
             MirrorWriter mirrorWriter,
             Supplier<ExactReader> readers) {
@@ -128,7 +128,7 @@ final class LogFollower implements AutoCloseable {
         this.receivedNanos = environment.nanoTime();
         Optional<Bookmark> continued = start.continued();
         this.start = start;
-        this.lessons = lessons;
+        this.hints = hints;
         this.catalogs = catalogs;
         this.mirrorWriter = mirrorWriter;
         this.database = start.database();
@@ -147,17 +147,17 @@ final class LogFollower implements AutoCloseable {
         this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper, new Published());
         this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
         this.readers = readers;
-        this.upkeep = new InPlaceDdl(
+        this.ddl = new InPlaceDdl(
                 catalog,
                 new StoredRows(environment, mirrorWriter, waits, this::atLastCommit),
                 housekeeper::announceView);
         this.auditor = new SourceAuditor(context.config(), database, receipts, catalog, housekeeper, new Published());
-        boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
+        boolean binary = !hints.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
         var lookAhead = new LookAhead(slot.queue());
         this.changes = new ChangeDecoder(
                 catalog,
-                upkeep,
+                ddl,
                 mirrorWriter,
                 copier,
                 housekeeper::announce,
@@ -188,7 +188,7 @@ final class LogFollower implements AutoCloseable {
     }
 
     private void doubtPrimary(ResumeRequest doubt) {
-        lessons.doubtsPrimary = true;
+        hints.doubtsPrimary = true;
         housekeeper.fail(doubt);
     }
 
@@ -218,10 +218,10 @@ final class LogFollower implements AutoCloseable {
             last.copies().forEach(copy -> copier.resume(copy, mirror));
         });
         if (stage != Stage.REPLAYING) {
-            lessons.unstreamedThrough = 0; // It was a place in another history.
+            hints.unstreamedThrough = 0; // It was a place in another history.
         }
         // While rebuilding, having to read a transaction again would start all copies over.
-        slot.streamAfter(stage == Stage.REBUILDING ? Long.MAX_VALUE : lessons.unstreamedThrough);
+        slot.streamAfter(stage == Stage.REBUILDING ? Long.MAX_VALUE : hints.unstreamedThrough);
         slot.start();
         primaryWatch.start();
         housekeeper.start(catalog.stored().tables().stream()
@@ -238,12 +238,12 @@ final class LogFollower implements AutoCloseable {
         } catch (ValueDecoder.TextNeeded e) {
             throw switchToText(e);
         } catch (DatabaseException e) {
-            throw e.isMissingFunction() && !lessons.needsText ? switchToText(e) : e;
+            throw e.isMissingFunction() && !hints.needsText ? switchToText(e) : e;
         }
     }
 
     private ResumeRequest switchToText(RuntimeException cause) {
-        lessons.needsText = true;
+        hints.needsText = true;
         return new ResumeRequest("the stream switches to text: " + cause.getMessage());
     }
 
@@ -296,7 +296,7 @@ final class LogFollower implements AutoCloseable {
                 return done;
             };
         } catch (StreamedTransactions.ReadAgain e) {
-            lessons.unstreamedThrough = commit.end();
+            hints.unstreamedThrough = commit.end();
             throw new ResumeRequest(String.valueOf(e.getMessage()));
         }
     }
@@ -309,7 +309,7 @@ final class LogFollower implements AutoCloseable {
     }
 
     private void commit(Commit commit) {
-        upkeep.endTransaction().forEach(housekeeper::announce);
+        ddl.endTransaction().forEach(housekeeper::announce);
         long end = commit.end();
         long timeMicros = commit.timeMicros();
         long previous = lastCommit;
@@ -334,8 +334,8 @@ final class LogFollower implements AutoCloseable {
             stage = Stage.FOLLOWING;
             slot.streamAfter(end);
         }
-        if (!lessons.followsChoice) {
-            lessons.followsChoice = housekeeper.isChoiceInForce(catalog.database());
+        if (!hints.followsChoice) {
+            hints.followsChoice = housekeeper.isChoiceInForce(catalog.database());
         }
         long position = end + start.positionShift();
         if (savedRevision != catalog.revision()) {
@@ -374,7 +374,7 @@ final class LogFollower implements AutoCloseable {
         if (end == published.commit() && timeMicros == published.commitTime()) {
             stage = Stage.FOLLOWING;
         } else if (end >= published.commit()) {
-            lessons.lostHistory = OptionalLong.of(published.history());
+            hints.lostHistory = OptionalLong.of(published.history());
             throw new ResumeRequest("the database's log does not hold the last published commit");
         }
     }

@@ -75,7 +75,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private final StaleSettings staleSettings;
     private final HighestPosition highest;
     private final Witnesses witnesses;
-    private final RereadHints lessons = new RereadHints();
+    private final RereadHints hints = new RereadHints();
     private final LongAdder indexLoads = new LongAdder();
     private final LongAdder valueLookups = new LongAdder();
     private @Nullable SlotLease lease;
@@ -146,9 +146,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 context.self().dataDir().resolve("row-index"),
                 start.run(),
                 start.continued().map(Bookmark::point));
-        var index = new RowIndex(context.environment(), disk, lessons.indexedTables, indexLoads);
+        var index = new RowIndex(context.environment(), disk, hints.indexedTables, indexLoads);
         // A new copy of everything would start over at each resume, and the server may have lost its statistics.
-        lessons.trackedTables.addAll(
+        hints.trackedTables.addAll(
                 OmittedValues.likelyTables(lease.link(), start.recovery().isEmpty()));
         lease.offerWhile(store::isLost);
         var recent = new RecentValues(
@@ -160,7 +160,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 disk,
                 index,
                 new OmittedValues(
-                        context.environment(), lessons.trackedTables, recent, this::newestMirror, valueLookups));
+                        context.environment(), hints.trackedTables, recent, this::newestMirror, valueLookups));
         unindexed = index.recover(start.catalog().tables().stream()
                 .filter(table ->
                         start.continued().isPresent() && !start.catalog().isPending(table))
@@ -169,9 +169,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private Server choosePrimary(Optional<SourceCursor> published) {
         try {
-            Server server =
-                    Primaries.choose(database, Timelines.of(published.map(Bookmark::of)), lessons.doubtsPrimary);
-            lessons.doubtsPrimary = false;
+            Server server = Primaries.choose(database, Timelines.of(published.map(Bookmark::of)), hints.doubtsPrimary);
+            hints.doubtsPrimary = false;
             return server;
         } catch (RuntimeException e) {
             standingBy = false;
@@ -314,7 +313,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (!identity.equals(cursor.identity())
                 || SlotState.endOfLog(link) < last.commit()
                 || PositionShift.hasRisenSince(last, link)
-                || lessons.lostHistory.equals(OptionalLong.of(last.history()))) {
+                || hints.lostHistory.equals(OptionalLong.of(last.history()))) {
             return Optional.of("the database's history has changed, as after a failover or a restore");
         }
         if (slot.isEmpty() || slot.get().confirmed() > last.restartPoint()) {
@@ -323,7 +322,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (isForgetful(last)) {
             return Optional.of("the store has gone back, as after a restore");
         }
-        return slot.get().lost() ? Optional.of(LOG_DROPPED) : Optional.ofNullable(lessons.lostLogs.get(last.history()));
+        return slot.get().lost() ? Optional.of(LOG_DROPPED) : Optional.ofNullable(hints.lostLogs.get(last.history()));
     }
 
     /** Whether some node has seen a later commit published than the store's last. */
@@ -361,7 +360,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
             current = new LogFollower(
                     context,
                     start,
-                    lessons,
+                    hints,
                     catalogs,
                     new MirrorWriter(sink, resumed.index(), resumed.omittedValues(), nextRowId),
                     this::openMirror);
@@ -386,7 +385,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     }
 
     private ResumeRequest loseLog(String reason) {
-        lessons.lostLogs.put(requireNonNull(resumed).start().history(), reason);
+        hints.lostLogs.put(requireNonNull(resumed).start().history(), reason);
         return new ResumeRequest(reason);
     }
 
@@ -450,7 +449,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     /** Whether what the settings leave out is sure to stay out from now on. */
     boolean followsChoice() {
-        return lessons.followsChoice;
+        return hints.followsChoice;
     }
 
     /** How often a table was read from the mirror to index its rows. */

@@ -33,7 +33,7 @@ class FeedTest extends OnEachVersion {
 
     @ParameterizedTest
     @ValueSource(strings = {"id int", "id int PRIMARY KEY"})
-    void soDoesThatOfAnEmptyTableWhoseRowsAreToldApartByARetypedColumn(String column) {
+    void anEmptyTableKeepsItsEntriesWhenAColumnThatTellsRowsApartIsRetyped(String column) {
         rig.sql("CREATE TABLE t (%s); INSERT INTO t VALUES (1)".formatted(column));
         rig.start();
         rig.settled();
@@ -74,7 +74,7 @@ class FeedTest extends OnEachVersion {
 
     @ParameterizedTest
     @ValueSource(strings = {"restored", "restored without the slot", "emptied without the slot"})
-    void soDoesThatOfATableWhichTheBucketHasForgotten(String bucket) throws IOException {
+    void theFeedOfATableThatTheBucketHasForgottenBeginsWithATruncation(String bucket) throws IOException {
         rig.sql("CREATE TABLE older (id int)");
         rig.start();
         rig.settled();
@@ -126,7 +126,7 @@ class FeedTest extends OnEachVersion {
     }
 
     @Test
-    void soDoesThatOfATableWhichIsRenamedToAnothersName() {
+    void theFeedOfATableThatTakesAnothersNameBeginsWithATruncation() {
         rig.sql("""
                 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
                 CREATE TABLE keyed (id int PRIMARY KEY); INSERT INTO keyed VALUES (2);

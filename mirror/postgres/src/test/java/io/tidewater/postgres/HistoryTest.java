@@ -216,7 +216,7 @@ class HistoryTest {
     }
 
     @Test
-    void andIfTheBucketIsLostToo() throws Exception {
+    void theClockKeepsPositionsRisingIfTheBucketIsLostToo() throws Exception {
         Snapshot old = restoreBoth(false);
         rig.sql("SELECT pg_drop_replication_slot('%s')".formatted(mirror));
         rig.restore(Map.of());
@@ -228,7 +228,8 @@ class HistoryTest {
     }
 
     @Test
-    void soDoesAQueryNodeThatRemembersMoreThanTheClockAllowsHoweverLateItStarts(@TempDir Path folder) throws Exception {
+    void aQueryNodeThatRemembersMoreThanTheClockAllowsKeepsPositionsRisingHoweverLateItStarts(@TempDir Path folder)
+            throws Exception {
         restoreBoth(false);
         long remembered = 2 * SkippedPositions.LEAST_SHIFT;
         long history = rig.history();
@@ -519,7 +520,7 @@ class HistoryTest {
     }
 
     @Test
-    void norIsOneThatHasLostTheSlot() throws Exception {
+    void aFormerPrimaryThatHasLostTheSlotIsNotFollowed() throws Exception {
         TestPostgres successor = standby(false);
         long first = rig.history();
         rig.stopCapture();

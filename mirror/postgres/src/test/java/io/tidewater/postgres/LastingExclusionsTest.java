@@ -88,7 +88,7 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
-    void soDoesOneWhoseTableIsNewerThanThePattern() {
+    void aRenamedColumnStaysOutThoughItsTableIsNewerThanThePattern() {
         rig.sql("CREATE TABLE cards (pin int); CREATE TABLE coded (id int, code int) PARTITION BY LIST (id)");
         rig.allowEverythingNew();
         rig.set("source.exclude_columns", "cards*.pin");
@@ -101,7 +101,7 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
-    void soDoesAPossibleCopyIfItsTableBringsRows() {
+    void aPossibleCopyOfAColumnStaysOutIfItsTableBringsRows() {
         rig.sql("""
                 CREATE TABLE cards AS SELECT 1 AS id, 4711 AS pin; CREATE TABLE flat (LIKE cards) PARTITION BY LIST (id);
                 CREATE TABLE deep (LIKE cards) PARTITION BY LIST (id); CREATE TABLE boards (LIKE cards) PARTITION BY LIST (id)""");
@@ -386,7 +386,7 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
-    void norDoesOneThatIsStartedWithAnOldFile() throws IOException {
+    void aNodeThatIsStartedWithAnOldFileDoesNotLiftAnExclusion() throws IOException {
         rig.sql("CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS ssn");
         rig.start();
         rig.stopCapture();

@@ -549,7 +549,7 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    void soDoesATableThatLeavesThePublicationUnseenForAMoment() {
+    void aTableThatLeavesThePublicationUnseenForAMomentKeepsItsChanges() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
         rig.start();
         rig.settled();
@@ -560,7 +560,7 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    void andOneWhosePublicationIsNarrowedUnseenForAMoment() {
+    void aTableWhosePublicationIsNarrowedUnseenForAMomentKeepsItsChanges() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
         rig.start();
         rig.settled();

@@ -27,13 +27,13 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
     private RowKey key;
     private boolean giving;
 
-    ColumnRefill(CopyResources workshop, MirroredTable table) {
-        super(workshop, table.id());
-        this.changed = new GivenKeys(workshop.keys);
+    ColumnRefill(CopyResources resources, MirroredTable table) {
+        super(resources, table.id());
+        this.changed = new GivenKeys(resources.keys);
         this.generation = table.lastRewritten();
         this.table = table;
         this.key = new RowKey(table.schema());
-        workshop.mirrorWriter.watch(id, this);
+        resources.mirrorWriter.watch(id, this);
     }
 
     @Override
@@ -78,7 +78,7 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
         }
         follow(now);
         if (sweep == null) {
-            sweep = new PageSweep(workshop, now.source(), next, workshop.pagesPerPiece, false);
+            sweep = new PageSweep(resources, now.source(), next, resources.pagesPerPiece, false);
         }
         if (sweep.surveyed().isEmpty()) {
             return Outcome.IDLE;
@@ -115,7 +115,7 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
 
     @Override
     public void close() {
-        workshop.mirrorWriter.unwatch(id);
+        resources.mirrorWriter.unwatch(id);
         try (changed) {
             pause();
         }

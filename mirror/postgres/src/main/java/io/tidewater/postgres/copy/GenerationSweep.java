@@ -36,7 +36,7 @@ final class GenerationSweep {
         }
         if (copy.sweep == null) {
             copy.sweep = new PageSweep(
-                    copy.workshop, source, TableCopy.groupOf(table), next, copy.workshop.pagesPerPiece, true);
+                    copy.resources, source, TableCopy.groupOf(table), next, copy.resources.pagesPerPiece, true);
         }
         PageSweep sweep = copy.sweep;
         if (sweep.surveyed().isEmpty()) {

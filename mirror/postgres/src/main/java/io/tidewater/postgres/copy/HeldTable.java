@@ -45,10 +45,10 @@ final class HeldTable extends TableCopy {
 
     private boolean hasLookedUp;
 
-    HeldTable(CopyResources workshop, MirroredTable table, Supplier<Snapshot> atLastCommit) {
-        super(workshop, table.id());
+    HeldTable(CopyResources resources, MirroredTable table, Supplier<Snapshot> atLastCommit) {
+        super(resources, table.id());
         this.atLastCommit = atLastCommit;
-        this.held = new HeldChanges(workshop::newFile);
+        this.held = new HeldChanges(resources::newFile);
         this.started = true;
     }
 
@@ -105,7 +105,7 @@ final class HeldTable extends TableCopy {
             if (first.isPresent()) {
                 due = new Due(streamedThrough, first.get());
                 isPrepared = !scanIsNext;
-                workshop.requests.tick();
+                resources.requests.tick();
                 break;
             }
             bytes += pass(table, held.remove());
@@ -115,7 +115,7 @@ final class HeldTable extends TableCopy {
     }
 
     private Optional<LaterScan> preparationFor(MirroredTable table, HeldChanges.Change change) {
-        MirrorWriter writer = workshop.mirrorWriter;
+        MirrorWriter writer = resources.mirrorWriter;
         if (isPrepared) {
             return Optional.empty();
         } else if (change.operation() == Operation.DELETE && table.schema().hasRowId() && !writer.indexesRows(table)) {
@@ -132,8 +132,8 @@ final class HeldTable extends TableCopy {
     /** Returns its size. */
     private int pass(MirroredTable table, HeldChanges.Change change) {
         boolean fits = change.isPartial()
-                ? workshop.mirrorWriter.update(table, change.update(), held::formerKeys, workshop.rowLimit)
-                : workshop.mirrorWriter.row(table, change.operation(), change.row(), 0, change.row().length);
+                ? resources.mirrorWriter.update(table, change.update(), held::formerKeys, resources.rowLimit)
+                : resources.mirrorWriter.row(table, change.operation(), change.row(), 0, change.row().length);
         if (!fits) {
             throw new StartOver("a change is too large, or does not fit the rows that the mirror has");
         }

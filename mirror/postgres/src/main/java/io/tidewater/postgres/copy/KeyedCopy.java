@@ -80,24 +80,24 @@ final class KeyedCopy extends TableCopy {
     private PageSweep.Place furtherNext = PageSweep.Place.START;
     private volatile boolean closed;
 
-    KeyedCopy(CopyResources workshop, MirroredTable table, long pages) {
-        super(workshop, table.id());
-        this.given = new GivenKeys(workshop.keys);
+    KeyedCopy(CopyResources resources, MirroredTable table, long pages) {
+        super(resources, table.id());
+        this.given = new GivenKeys(resources.keys);
         this.key = new RowKey(table.schema());
         this.group = groupOf(table);
-        this.held = new HeldChanges(workshop::newFile);
+        this.held = new HeldChanges(resources::newFile);
         this.filterMask =
                 Integer.highestOneBit(Math.clamp(pages * FILTER_BITS_PER_PAGE, MIN_FILTER_BITS, MAX_FILTER_BITS)) - 1;
     }
 
     /** @param mirror as of the progress */
-    static KeyedCopy resumed(CopyResources workshop, MirroredTable table, CopyProgress progress, Snapshot mirror) {
-        var copy = new KeyedCopy(workshop, table, Integer.MAX_VALUE);
+    static KeyedCopy resumed(CopyResources resources, MirroredTable table, CopyProgress progress, Snapshot mirror) {
+        var copy = new KeyedCopy(resources, table, Integer.MAX_VALUE);
         copy.goOnFrom(progress);
         copy.earlierHorizon = OptionalLong.of(progress.horizon());
         copy.since = progress.since();
         copy.owesUnknownRows = progress.owesRows();
-        copy.loading = CompletableFuture.runAsync(() -> copy.load(table, mirror), workshop.environment.io());
+        copy.loading = CompletableFuture.runAsync(() -> copy.load(table, mirror), resources.environment.io());
         return copy;
     }
 
@@ -125,7 +125,7 @@ final class KeyedCopy extends TableCopy {
                 })
                 .getFirst()
                 .open();
-        workshop.environment.inParallel(Collections.nCopies(workshop.workers, pass), _ -> {
+        resources.environment.inParallel(Collections.nCopies(resources.workers, pass), _ -> {
             GivenKeys.Recorder recorder = given.new Recorder(GivenKeys.EARLIER);
             var rowKey = new RowKey(columns, table.keyColumnIds());
             MirrorRows.forEach(pass.cursor(), row -> recorder.add(rowKey.of(row.buffer(), 0)));
@@ -156,7 +156,7 @@ final class KeyedCopy extends TableCopy {
     @Override
     boolean change(
             MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
-        workshop.mirrorWriter.omittedValues().requireTracked(table);
+        resources.mirrorWriter.omittedValues().requireTracked(table);
         if (loading != null) {
             held.add(new HeldChanges.Change(commit, transaction, Operation.UPDATE, true, update.toBytes()));
             return true;
@@ -187,7 +187,7 @@ final class KeyedCopy extends TableCopy {
         PartialUpdate all =
                 owed.map(it -> update.after(table.schema(), it.updates())).orElse(update);
         Optional<byte[]> whole = state == GivenKeys.State.PRESENT
-                ? workshop.mirrorWriter.omittedValues().complete(table, update, upcoming)
+                ? resources.mirrorWriter.omittedValues().complete(table, update, upcoming)
                 : Optional.of(all.row()).filter(_ -> all.omitted().isEmpty());
         if (whole.isEmpty() && state == GivenKeys.State.PRESENT) {
             return false;
@@ -226,15 +226,15 @@ final class KeyedCopy extends TableCopy {
         boolean isFurther = furtherSweeps > 0;
         if (sweep == null) {
             sweep = isFurther
-                    ? new PageSweep(workshop, table.source(), group, furtherNext, PageRange.USUAL_PAGES, false)
-                    : new PageSweep(workshop, table.source(), group, next, workshop.pagesPerPiece, false);
+                    ? new PageSweep(resources, table.source(), group, furtherNext, PageRange.USUAL_PAGES, false)
+                    : new PageSweep(resources, table.source(), group, next, resources.pagesPerPiece, false);
         }
         surveyed = sweep.surveyed().orElse(surveyed);
         var reading = new Reading(
                 table,
                 isFurther ? OptionalLong.of(horizon()) : earlierHorizon,
                 isFurther,
-                owesUnknownRows || workshop.mirrorWriter.omittedValues().tracks(table));
+                owesUnknownRows || resources.mirrorWriter.omittedValues().tracks(table));
         sweep.readAhead(
                 piecesAhead, this::nextPieceNumber, (visit, piece, isLast) -> fill(reading, visit, piece, isLast));
         boolean worked = false;

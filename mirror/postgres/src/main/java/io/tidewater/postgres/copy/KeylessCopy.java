@@ -57,15 +57,15 @@ final class KeylessCopy extends TableCopy {
     private boolean sorted;
     private long uncountedOldRows;
 
-    KeylessCopy(CopyResources workshop, MirroredTable table, long pages, boolean oneSnapshot) {
-        super(workshop, table.id());
-        this.held = new HeldChanges(workshop::newFile);
-        this.unseen = new HeldChanges(workshop::newFile);
-        this.closing = oneSnapshot || pages <= FEW_PIECES * workshop.pagesPerPiece;
+    KeylessCopy(CopyResources resources, MirroredTable table, long pages, boolean oneSnapshot) {
+        super(resources, table.id());
+        this.held = new HeldChanges(resources::newFile);
+        this.unseen = new HeldChanges(resources::newFile);
+        this.closing = oneSnapshot || pages <= FEW_PIECES * resources.pagesPerPiece;
     }
 
-    static KeylessCopy resumed(CopyResources workshop, MirroredTable table, CopyProgress progress) {
-        var copy = new KeylessCopy(workshop, table, Integer.MAX_VALUE, false);
+    static KeylessCopy resumed(CopyResources resources, MirroredTable table, CopyProgress progress) {
+        var copy = new KeylessCopy(resources, table, Integer.MAX_VALUE, false);
         copy.goOnFrom(progress);
         copy.horizon = progress.horizon();
         return copy;
@@ -81,18 +81,18 @@ final class KeylessCopy extends TableCopy {
 
     @Override
     Outcome step(MirroredTable table, long streamedThrough, int piecesAhead) {
-        if (losesRows && workshop.mirrorWriter.startIndexing(table) && started) {
+        if (losesRows && resources.mirrorWriter.startIndexing(table) && started) {
             throw new StartOver(RowIndex.WHY_NEEDED);
         }
         if (sweep == null) {
             sweep = closing
                     ? new PageSweep(
-                            workshop,
+                            resources,
                             table.source(),
                             PageSweep.Place.START,
-                            horizon == 0 ? workshop.pagesPerPiece : PageRange.USUAL_PAGES,
+                            horizon == 0 ? resources.pagesPerPiece : PageRange.USUAL_PAGES,
                             true)
-                    : new PageSweep(workshop, table.source(), next, workshop.pagesPerPiece, false);
+                    : new PageSweep(resources, table.source(), next, resources.pagesPerPiece, false);
         }
         VisibleTransactions surveyed = sweep.surveyed().orElse(null);
         if (surveyed == null) {

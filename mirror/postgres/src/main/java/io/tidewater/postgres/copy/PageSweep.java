@@ -55,7 +55,7 @@ final class PageSweep implements AutoCloseable {
         }
     }
 
-    private final CopyResources workshop;
+    private final CopyResources resources;
     private final CompletableFuture<Surveyor.Survey> survey;
     private final Deque<CompletableFuture<Piece>> ahead = new ArrayDeque<>();
     private final long pagesPerPiece;
@@ -69,26 +69,26 @@ final class PageSweep implements AutoCloseable {
     private boolean closed;
 
     /** @param oneSnapshot whether all pieces are read at the survey's snapshot, which then lasts as long */
-    PageSweep(CopyResources workshop, SourceTable table, Place start, long pagesPerPiece, boolean oneSnapshot) {
-        this(workshop, table, Set.of(), start, pagesPerPiece, oneSnapshot);
+    PageSweep(CopyResources resources, SourceTable table, Place start, long pagesPerPiece, boolean oneSnapshot) {
+        this(resources, table, Set.of(), start, pagesPerPiece, oneSnapshot);
     }
 
     /** @param only the leaves to read, or none for all */
     PageSweep(
-            CopyResources workshop,
+            CopyResources resources,
             SourceTable table,
             Set<Long> only,
             Place start,
             long pagesPerPiece,
             boolean oneSnapshot) {
         this.only = only;
-        this.workshop = workshop;
-        this.renewedNanos = workshop.environment.nanoTime();
+        this.resources = resources;
+        this.renewedNanos = resources.environment.nanoTime();
         this.table = table;
         this.start = start;
         this.pagesPerPiece = pagesPerPiece;
-        this.survey = workshop.surveyor.survey(table, oneSnapshot);
-        var _ = survey.thenRun(workshop.requests::tick);
+        this.survey = resources.surveyor.survey(table, oneSnapshot);
+        var _ = survey.thenRun(resources.requests::tick);
     }
 
     /** Empty while it waits for the table's writers. Like the other methods, it throws what the background threw. */
@@ -97,9 +97,9 @@ final class PageSweep implements AutoCloseable {
             return Optional.empty();
         }
         Surveyor.Survey found = resultOf(survey);
-        if (!closed && workshop.environment.nanoTime() - renewedNanos > RENEWAL_INTERVAL.toNanos()) {
-            renewedNanos = workshop.environment.nanoTime();
-            found.shared().ifPresent(workshop.surveyor::renew); // So a capture that stands still lets go of it.
+        if (!closed && resources.environment.nanoTime() - renewedNanos > RENEWAL_INTERVAL.toNanos()) {
+            renewedNanos = resources.environment.nanoTime();
+            found.shared().ifPresent(resources.surveyor::renew); // So a capture that stands still lets go of it.
         }
         if (ranges == null) {
             List<Leaf> leaves = found.leaves().stream()
@@ -127,14 +127,14 @@ final class PageSweep implements AutoCloseable {
             Optional<String> shared = survey.join().shared().map(Surveyor.Shared::name);
             // Labels and names are printed as they are now, whatever the snapshot, so their notices must come first.
             boolean isSpelled = !table.spellings().isEmpty();
-            CompletableFuture<Piece> read = workshop.readers.submit(session -> session.visit(
+            CompletableFuture<Piece> read = resources.readers.submit(session -> session.visit(
                     range.leaf(), shared, shared.isPresent() ? SHARED_LOCK_PATIENCE : LOCK_PATIENCE, visit -> {
-                        SourceTableReader.requireFit(visit, table, range.leaf(), range.condition(), workshop.rowLimit);
+                        SourceTableReader.requireFit(visit, table, range.leaf(), range.condition(), resources.rowLimit);
                         var piece = new Piece(
                                 number,
                                 range,
                                 shared.isPresent() ? survey.join().snapshot() : visit.snapshot(),
-                                workshop.newFile());
+                                resources.newFile());
                         try {
                             filler.fill(visit, piece, isLast);
                             if (isSpelled) {
@@ -147,7 +147,7 @@ final class PageSweep implements AutoCloseable {
                         return piece;
                     }));
             if (shared.isEmpty() || isSpelled) {
-                var _ = read.thenRun(workshop.requests::tick);
+                var _ = read.thenRun(resources.requests::tick);
             }
             ahead.add(read);
         }
@@ -160,7 +160,7 @@ final class PageSweep implements AutoCloseable {
             return null;
         }
         Piece piece = resultOf(ahead.element());
-        if (streamedThrough < piece.due || (piece.rows() > 0 && !workshop.rowsPerSecond.tryAcquire(piece.rows()))) {
+        if (streamedThrough < piece.due || (piece.rows() > 0 && !resources.rowsPerSecond.tryAcquire(piece.rows()))) {
             return null;
         }
         pagesLeft -= piece.range.pages();
@@ -206,7 +206,7 @@ final class PageSweep implements AutoCloseable {
         closed = true;
         survey.cancel(false);
         if (survey.state() == Future.State.SUCCESS) {
-            workshop.surveyor.release(survey.join());
+            resources.surveyor.release(survey.join());
         }
         for (CompletableFuture<Piece> read : ahead) {
             var _ = read.thenAccept(Piece::close);

@@ -31,7 +31,7 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
         DONE
     }
 
-    final CopyResources workshop;
+    final CopyResources resources;
     final int id;
 
     /** What the pieces have shown, until the catalog is told. */
@@ -54,8 +54,8 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     private int pieces;
 
-    TableCopy(CopyResources workshop, int id) {
-        this.workshop = workshop;
+    TableCopy(CopyResources resources, int id) {
+        this.resources = resources;
         this.id = id;
     }
 
@@ -159,20 +159,20 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
     }
 
     final void giveUnderNewKey(MirroredTable table, byte[] row, int offset, int length) {
-        workshop.mirrorWriter.rowUnderNewKey(table, row, offset, length);
+        resources.mirrorWriter.rowUnderNewKey(table, row, offset, length);
         started = true;
         rows++;
     }
 
     final void passed(Piece piece) {
         next = PageSweep.Place.after(piece.range);
-        workshop.copiedRows.add(piece.rows());
+        resources.copiedRows.add(piece.rows());
     }
 
     /** Returns false if it deletes a row that the mirror lacks. */
     @CanIgnoreReturnValue
     final boolean give(MirroredTable table, Operation operation, byte[] row, int offset, int length) {
-        boolean taken = workshop.mirrorWriter.row(table, operation, row, offset, length);
+        boolean taken = resources.mirrorWriter.row(table, operation, row, offset, length);
         if (taken) {
             started = true;
             rows += operation == Operation.INSERT ? 1 : operation == Operation.DELETE ? -1 : 0;

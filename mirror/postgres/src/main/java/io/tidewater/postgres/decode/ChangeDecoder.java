@@ -39,7 +39,7 @@ public final class ChangeDecoder {
     private static final String MISFIT = "a change is too large, or does not fit the rows that the mirror has";
 
     private final MirrorCatalog catalog;
-    private final InPlaceDdl upkeep;
+    private final InPlaceDdl ddl;
     private final MirrorWriter mirrorWriter;
     private final Copier copier;
     private final LongConsumer announce;
@@ -76,7 +76,7 @@ public final class ChangeDecoder {
      */
     public ChangeDecoder(
             MirrorCatalog catalog,
-            InPlaceDdl upkeep,
+            InPlaceDdl ddl,
             MirrorWriter mirrorWriter,
             Copier copier,
             LongConsumer announce,
@@ -100,8 +100,8 @@ public final class ChangeDecoder {
         this.announce = announce;
         this.facts = facts;
         this.noticePrefix = noticePrefix;
-        this.upkeep = upkeep;
-        this.doubtful = new DoubtfulNotices(catalog, upkeep, announce, facts);
+        this.ddl = ddl;
+        this.doubtful = new DoubtfulNotices(catalog, ddl, announce, facts);
     }
 
     /** Takes the changes of a table to where they belong. One that cannot wait for its rows holds the table, and goes there. */
@@ -199,15 +199,15 @@ public final class ChangeDecoder {
 
     private void follow(Notice notice) {
         switch (notice) {
-            case Notice.Described described -> upkeep.describe(described);
-            case Notice.Renamed renamed -> upkeep.renamed(renamed);
+            case Notice.Described described -> ddl.describe(described);
+            case Notice.Renamed renamed -> ddl.renamed(renamed);
             case Notice.Rewritten(long oid) -> {
-                upkeep.settle();
+                ddl.settle();
                 catalog.rowsChanged(oid, "its rows changed without row events");
             }
-            case Notice.Recomputed recomputed -> upkeep.recomputed(recomputed);
+            case Notice.Recomputed recomputed -> ddl.recomputed(recomputed);
             case Notice.Rewriting rewriting -> catalog.files().explain(rewriting);
-            case Notice.Dropped dropped -> upkeep.dropped(dropped);
+            case Notice.Dropped dropped -> ddl.dropped(dropped);
             case Notice.Doubted(long oid) -> announce.accept(oid);
             case Notice.Access access -> facts.access().announce(access);
             case Notice.Learned learned -> catalog.learn(learned);
@@ -231,13 +231,13 @@ public final class ChangeDecoder {
     void relation(RelationLayout relation) {
         relations.put(relation.oid(), relation);
         decoders.remove(relation.oid());
-        copier.strays().forget(relation.oid());
+        copier.unlisted().forget(relation.oid());
     }
 
     /** The table that a change of this relation's rows goes to, if any. */
     @Nullable
     MirroredTable writing(Long leaf) {
-        upkeep.writing(leaf);
+        ddl.writing(leaf);
         return catalog.ownerOf(leaf);
     }
 
@@ -307,7 +307,7 @@ public final class ChangeDecoder {
 
     private void stray(long leaf) {
         if (!alreadyPublished) {
-            copier.strays().changed(leaf, listed);
+            copier.unlisted().changed(leaf, listed);
         }
     }
 
@@ -323,11 +323,11 @@ public final class ChangeDecoder {
     }
 
     void noteTruncation(Set<Long> leaves) {
-        upkeep.noteTruncation(leaves);
+        ddl.noteTruncation(leaves);
     }
 
     private void truncate(Set<Long> leaves) {
-        upkeep.settle();
+        ddl.settle();
         noteTruncation(leaves);
         leaves.stream().filter(leaf -> catalog.ownerOf(leaf) == null).forEach(this::stray);
         for (MirroredTable table : leaves.stream()
@@ -339,14 +339,14 @@ public final class ChangeDecoder {
                 continue;
             }
             if (!leaves.containsAll(table.source().leaves()) || !table.lacking().isEmpty()) {
-                upkeep.truncated(table, leaves);
+                ddl.truncated(table, leaves);
             } else if (catalog.isClosed(table)) {
                 copier.truncated(table);
             } else {
                 mirrorWriter.truncate(table);
             }
         }
-        upkeep.emptied(leaves);
+        ddl.emptied(leaves);
     }
 
     private boolean wants(MirroredTable table) {

@@ -23,19 +23,19 @@ final class DoubtfulNotices {
     private static final String REASON = "the log tells of DDL whose receipt is lost";
 
     private final MirrorCatalog catalog;
-    private final InPlaceDdl upkeep;
+    private final InPlaceDdl ddl;
     private final LongConsumer announce;
     private final FactWriter facts;
 
-    DoubtfulNotices(MirrorCatalog catalog, InPlaceDdl upkeep, LongConsumer announce, FactWriter facts) {
+    DoubtfulNotices(MirrorCatalog catalog, InPlaceDdl ddl, LongConsumer announce, FactWriter facts) {
         this.catalog = catalog;
-        this.upkeep = upkeep;
+        this.ddl = ddl;
         this.announce = announce;
         this.facts = facts;
     }
 
     void follow(Notice notice) {
-        upkeep.settle();
+        ddl.settle();
         switch (notice) {
             case Notice.Described described -> describe(described);
             case Notice.Rewritten(long oid) -> copyAgain(oid);

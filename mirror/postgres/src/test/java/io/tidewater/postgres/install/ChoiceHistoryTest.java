@@ -55,7 +55,7 @@ class ChoiceHistoryTest {
         "source.allow_tables, public.pay, pay, public.pay",
         "source.allow_columns, doors.pin, pin, doors.pin"
     })
-    void norDoesAPatternThatLetsInNoMore(String setting, String earlier, String present, String next) {
+    void aPatternThatLetsInNoMoreNeedsNoRevision(String setting, String earlier, String present, String next) {
         ChoiceHistory history = historyOf(with(setting, earlier), with(setting, present));
 
         assertThatCode(() -> history.refuseOldFile(with(setting, next))).doesNotThrowAnyException();
