@@ -81,6 +81,25 @@ class FeedHandoverTest {
         assertThat(feed().past().lastMissing().position()).isEqualTo(last);
     }
 
+    /** As with the built-in source. */
+    @Test
+    void aNamesakeWithoutATruncationStopsEveryEarlierReader() {
+        trade();
+        TableSchema old = orders.table;
+        orders = orders(2);
+        var at = new Position(mirror.batches.last().through().value() + 1);
+        mirror.batches.publish(
+                List.of(
+                        new SchemaChange.Drop(at, old.id()),
+                        new SchemaChange.Define(
+                                at,
+                                new TableSchema(2, 1, old.namespace(), old.name(), old.columns(), old.keyColumnIds()))),
+                List.of());
+        IntStream.range(0, 3).forEach(_ -> mirror.round());
+
+        assertThat(feed().past().lastMissing().position()).isEqualTo(at);
+    }
+
     @Test
     void aFeedWhoseUnmergedChangesAreLostIsNotPassedOn() {
         Position last = trade();

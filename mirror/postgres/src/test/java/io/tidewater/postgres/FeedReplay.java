@@ -11,6 +11,7 @@ import io.tidewater.scan.split.Part;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Descent;
@@ -50,6 +51,14 @@ final class FeedReplay {
         return changes(mirror, table, List.of(), Filter.TRUE).stream()
                 .filter(change -> number(change.getFirst()) > position)
                 .map(FeedReplay::operation)
+                .toList();
+    }
+
+    /** All that its entries show in the table's own columns. */
+    static List<Value> values(Snapshot mirror, TableSchema table) {
+        List<Integer> columns = table.columns().stream().map(Column::id).toList();
+        return read(mirror, new ScanRequest(table.id(), true, columns, Filter.TRUE, null, List.of())).stream()
+                .flatMap(List::stream)
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
 import java.util.Collections;
@@ -203,6 +204,23 @@ class FeedTest extends OnEachVersion {
         Snapshot mirror = rig.assertMirrored();
         assertThat(mirror.tables().getFirst().id()).as("it never started over").isEqualTo(id);
         FeedReplay.assertLeadsToTable(mirror, mirror.tables().getFirst());
+    }
+
+    @Test
+    void aWithheldValueThatUnseenDdlPutsInAnothersPlaceIsNotKept() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, n int, pin int); INSERT INTO t VALUES (1, 1, 4711)");
+        rig.set("source.exclude_columns", "t.pin");
+        rig.expectRepairs();
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "t").id();
+
+        rig.unannounced(
+                "ALTER TABLE t RENAME n TO other; ALTER TABLE t RENAME pin TO n; ALTER TABLE t RENAME other TO pin; UPDATE t SET id = 2");
+
+        Eventually.until(
+                "it is copied again", () -> MirrorRig.table(rig.settled(), "t").id() != id);
+        Snapshot mirror = rig.settled();
+        assertThat(FeedReplay.values(mirror, MirrorRig.table(mirror, "t"))).doesNotContain(new Value.OfLong(4711));
     }
 
     @Test

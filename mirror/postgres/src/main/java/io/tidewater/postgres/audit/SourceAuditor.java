@@ -131,6 +131,7 @@ public final class SourceAuditor implements AutoCloseable {
 
     /** DDL whose receipts are lost looks unseen too. So does that which has already asked for a new copy. */
     private void repairUnseen(MirroredTable table, String damage) {
+        catalog.distrustFeed(table);
         if (catalog.isCopying(table) || (!hasLooked && receipts.hadGap())) {
             catalog.copyAgain(table, "it differs from the source in " + damage);
         } else {

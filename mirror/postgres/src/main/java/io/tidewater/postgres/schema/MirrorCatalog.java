@@ -16,6 +16,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.ExcludedColumn;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
@@ -534,6 +535,13 @@ public final class MirrorCatalog {
                 .forEach(table -> copyAgain(table, reason));
     }
 
+    /** Under DDL that went unseen, this transaction's rows may have a withheld column's values in another's place. */
+    public void distrustFeed(MirroredTable table) {
+        if (!ExcludedColumn.of(table.schema()).isEmpty()) {
+            successions.forbid(table);
+        }
+    }
+
     public void copyAgain(MirroredTable table, String reason) {
         replace(new Successions.Earlier(table, true), table.source(), false, table.textColumns(), reason);
     }
@@ -596,7 +604,9 @@ public final class MirrorCatalog {
         put(table);
         states.add(table.id(), empty ? Phase.LIVE : Phase.COPYING);
         mirrorWriter.define(table);
-        predecessor.ifPresent(it -> mirrorWriter.succeed(table, it.table(), it.of(table)));
+        predecessor
+                .filter(successions::mayPassOn)
+                .ifPresent(it -> mirrorWriter.succeed(table, it.table(), it.of(table)));
         if (!empty) {
             mirrorWriter.setCopying(table, true);
         }

@@ -14,8 +14,10 @@ import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -88,6 +90,9 @@ final class Successions {
 
     private final Map<String, Earlier> byName = new HashMap<>();
 
+    /** The ids of the tables whose feeds end with them. */
+    private final Set<Integer> forbidden = new HashSet<>();
+
     /** The values of {@code old}, a column of {@code table}, as those of its successor. */
     static FormerColumn converted(
             MirroredTable table, Column old, SourceColumn source, Column successor, Optional<ZoneId> zone) {
@@ -123,6 +128,14 @@ final class Successions {
             byName.remove(table.source().toString());
         });
         return found;
+    }
+
+    void forbid(MirroredTable table) {
+        forbidden.add(table.id());
+    }
+
+    boolean mayPassOn(Earlier earlier) {
+        return !forbidden.contains(earlier.table().id());
     }
 
     /** A feed passes on only within the commit that drops its table. */
