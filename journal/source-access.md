@@ -30,4 +30,13 @@ neither. A translation depends on the role, the record and `row_security`. Value
 
 ## Figures
 
-FIGURES
+PostgreSQL 18 with 10,000 tables of ten columns and 2,000 policies, on a busy 32-core machine, so times are upper bounds.
+
+| step | cost |
+|---|---|
+| The roles' digest, each second | 0.1 ms |
+| The objects' digest, which then rests 50 times as long | 66 ms |
+| A whole look, after a change | about 210 ms |
+| Printing a policy, once for each change of it | 0.36 ms |
+| From `REVOKE` of a table, or of a membership, to the first refusal | 1.4 s and 2.0 s |
+| `BEGIN; SELECT set_config(…, $1, true); COMMIT` in a pipeline, over loopback | 62 µs. It is 27 µs without the `SELECT`, and 93 µs for a form that is translated. |

@@ -215,6 +215,11 @@ public final class SessionSettings {
         return get(ROLE);
     }
 
+    /** What SET has given to the role and to the application's own settings. */
+    public Map<String, String> customValues() {
+        return Map.copyOf(custom.given());
+    }
+
     /** @param check throws unless the session may take the role of a name */
     public void checkRolesWith(Consumer<String> check) {
         roleCheck = check;

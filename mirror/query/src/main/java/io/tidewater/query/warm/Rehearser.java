@@ -37,11 +37,12 @@ final class Rehearser implements Client, AutoCloseable {
     }
 
     void run(Sample sample) {
-        Statement statement = session.prepare(
-                sample.sql(),
-                sample.parameters().stream().map(Sample.Parameter::type).toList());
         session.begin(MODE);
         try {
+            sample.tenant().forEach((name, value) -> settings.set(name, value, true));
+            Statement statement = session.prepare(
+                    sample.sql(),
+                    sample.parameters().stream().map(Sample.Parameter::type).toList());
             if (statement.execute(sample.values(settings.zone())) instanceof Result.Rows rows) {
                 rows.close();
             }

@@ -12,16 +12,22 @@ import java.io.ByteArrayOutputStream;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One query that a node has answered, with all that another needs to run it in the same way.
  *
+ * @param tenant the role and the application's own settings, which policies may read
  * @param nanos how long it took
  */
-public record Sample(Login login, String sql, List<Parameter> parameters, long nanos) {
+public record Sample(Login login, String sql, List<Parameter> parameters, Map<String, String> tenant, long nanos) {
     private static final List<String> SETTINGS = List.of("TimeZone", "DateStyle", "search_path");
+
+    public Sample {
+        tenant = Objects.requireNonNullElse(tenant, Map.of());
+    }
 
     public record Login(String user, String database, Map<String, String> settings) {}
 
@@ -32,11 +38,12 @@ public record Sample(Login login, String sql, List<Parameter> parameters, long n
         List<Parameter> parameters = IntStream.range(0, values.size())
                 .mapToObj(i -> new Parameter(values.type(i), values.text(i)))
                 .toList();
-        return new Sample(login, sql, parameters, nanos);
+        return new Sample(login, sql, parameters, client.settings().customValues(), nanos);
     }
 
     long characters() {
         return sql.length()
+                + tenant.values().stream().mapToLong(String::length).sum()
                 + parameters.stream()
                         .mapToLong(parameter -> parameter.text == null ? 0 : parameter.text.length())
                         .sum();
