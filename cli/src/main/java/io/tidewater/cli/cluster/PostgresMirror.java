@@ -1,5 +1,9 @@
 package io.tidewater.cli.cluster;
 
+import io.tidewater.query.system.Unserved;
+import io.tidewater.postgres.facts.Preview;
+import io.tidewater.table.schema.SourcePreview;
+import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
@@ -52,6 +56,18 @@ public final class PostgresMirror {
     /** Prints what mirroring does to the database, or throws with what is missing there. */
     public static void check(ClusterConfig config) {
         show(config, Readiness.check(config));
+    }
+
+    /** The same, and the views, functions and policies that queries could not use. */
+    public static void checkWhole(ClusterConfig config) {
+        List<SourcePreview> preview = new ArrayList<>();
+        show(config, Readiness.check(config, link -> preview.add(Preview.of(SourceDatabase.of(config), link))));
+        List<String> unserved = Unserved.in(preview.getFirst());
+        System.out.println(
+                unserved.isEmpty()
+                        ? "Queries can use all its views, functions and policies."
+                        : "Queries that use one of these will be refused:");
+        unserved.forEach(line -> System.out.println("  - " + line));
     }
 
     /** Checks the database of a mirror that exists, and sets it up again. Capture is restarted if its choice differs. */

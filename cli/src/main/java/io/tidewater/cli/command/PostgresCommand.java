@@ -21,11 +21,11 @@ import picocli.CommandLine.Parameters;
             "  tidewater postgres uninstall"
         })
 public final class PostgresCommand {
-    @Command(description = "Says what is missing, or what `up --source` would create and alter. Changes nothing.")
+    @Command(description = "Says what is missing, or what `up --source` would create and alter, and which views, functions and policies it could not serve. Changes nothing.")
     void check(@Parameters(paramLabel = "URL") String url, @Mixin SetOption given) {
         Map<String, String> settings = new HashMap<>(given.values());
         settings.put(Settings.SOURCE_URL.name(), url);
-        PostgresMirror.check(ClusterConfig.generate(List.of(), settings));
+        PostgresMirror.checkWhole(ClusterConfig.generate(List.of(), settings));
     }
 
     @Command(

@@ -1,5 +1,7 @@
 package io.tidewater.dialect;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.tidewater.pgsql.codec.InputStyle;
 import io.tidewater.pgsql.codec.OwnAbbreviations;
 import io.tidewater.pgsql.settings.Convention;
@@ -35,6 +37,15 @@ public record Conventions(Times times, Times literals, Map<Convention, String> u
     public Conventions ofAnyWriter() {
         var unknown = Map.of(Convention.FLOAT_DIGITS, Convention.UNKNOWN, Convention.BYTEA_OUTPUT, Convention.UNKNOWN);
         return new Conventions(times, literals, unknown, dumps);
+    }
+
+    /** For a session of which only the zone is known. */
+    public static Conventions unknownBut(ZoneId zone) {
+        Times times = usual(zone).times;
+        Map<Convention, String> unknown = Stream.of(
+                        Convention.FLOAT_DIGITS, Convention.BYTEA_OUTPUT, Convention.DATE_STYLE, Convention.INTERVAL_STYLE)
+                .collect(Collectors.toMap(convention -> convention, _ -> Convention.UNKNOWN));
+        return new Conventions(times, times, unknown, false);
     }
 
     /** Refuses the query unless the setting's value is followed. */

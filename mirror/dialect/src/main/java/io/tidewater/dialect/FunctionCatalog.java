@@ -32,6 +32,9 @@ public interface FunctionCatalog {
     /** What the names in a function's body are looked up in while it runs as an actor. */
     Catalog within(SourceFunction function, Actor caller);
 
+    /** What the functions of a stored generated column are looked up in, for any reader. */
+    Catalog ofWriters();
+
     static PgException refusal(SourceFunction function, String reason) {
         return new PgException(
                 SqlState.FEATURE_NOT_SUPPORTED,

@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.dialect.analysis.Analysis;
 import io.tidewater.dialect.analysis.CopiedTable;
 import io.tidewater.dialect.duckdb.Carriers;
@@ -68,6 +69,19 @@ public final class Translator {
         } catch (StackOverflowError e) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", e);
         }
+    }
+
+    /** @throws PgException as a call of one of the source's functions would. A polymorphic one passes if it takes integers or texts. */
+    public static void checkCall(SourceFunction function, Conventions conventions, Catalog catalog) {
+        try {
+            checkCall(function, SqlType.INT4, conventions, catalog);
+        } catch (PgException _) {
+            checkCall(function, SqlType.TEXT, conventions, catalog);
+        }
+    }
+
+    private static void checkCall(SourceFunction function, SqlType any, Conventions conventions, Catalog catalog) {
+        var _ = PlanWriter.write(Rewrites.apply(Analysis.ofCall(function, any, conventions, catalog)), 0);
     }
 
     /** @throws PgException if the text is no query, or uses syntax that is not supported */

@@ -36,7 +36,7 @@ final class SmallCatalog implements Catalog {
     public List<Relation.Computed> computedColumns(Relation.Table table) {
         return table.name().equals("generated")
                 ? List.of(new Relation.Computed(
-                        NOTE + 1, "next", SqlType.INT8, "id + 1", true, Relation.Computed.Standing.SOUND))
+                        NOTE + 1, "next", SqlType.INT8, "id + 1", List.of(), true, Relation.Computed.Standing.SOUND))
                 : List.of();
     }
 

@@ -112,6 +112,16 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         facts.doubtView(oid);
     }
 
+    @Override
+    public void announceFunction(long oid) {
+        facts.doubtFunction(oid);
+    }
+
+    @Override
+    public void supersedeRoutinesOf(long writer) {
+        facts.supersedeRoutinesOf(writer);
+    }
+
     /** The end of the log at some time after this call, just before a tick that takes the mirror past it. */
     CompletableFuture<Long> nextLogEnd() {
         return Objects.requireNonNull(nextLogEnd.get());

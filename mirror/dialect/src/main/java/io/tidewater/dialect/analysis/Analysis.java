@@ -1,5 +1,12 @@
 package io.tidewater.dialect.analysis;
 
+import java.time.ZoneId;
+import io.tidewater.dialect.syntax.Source;
+import java.util.stream.IntStream;
+import io.tidewater.dialect.function.SourceOverloads;
+import io.tidewater.dialect.function.Polymorphism;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.table.schema.SourceFunction;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
@@ -103,9 +110,44 @@ public final class Analysis {
         return new Result(plan, columns, analysis.parameters.resolved(), analysis.views.guarded());
     }
 
+    /**
+     * The plan of a call with arguments that come from rows.
+     *
+     * @param any what its polymorphic types stand for
+     */
+    public static Plan.Select ofCall(SourceFunction function, SqlType any, Conventions conventions, Catalog catalog) {
+        var analysis = new Analysis(List.of(), conventions, catalog);
+        List<Slot> arguments = function.signature().parameters().stream()
+                .map(SourceFunction.Parameter::type)
+                .map(type -> new Slot(Polymorphism.isPolymorphic(type.name())
+                        ? Polymorphism.example(type.name(), any)
+                        : new DeclaredTypes(analysis).of(type)))
+                .toList();
+        var match = new SourceOverloads.Match(
+                new SourceOverloads.Candidate(Optional.of(function), function.signature(), 0),
+                IntStream.range(0, arguments.size()).boxed().toList(),
+                false);
+        ExpressionAnalyzer site = analysis.expressions(Scope.TOP);
+        Input result = analysis.inliner.rows(site, Invocation.of(site, match, List.copyOf(arguments)), "", false);
+        var given = new Plan.Values(
+                arguments, List.of(arguments.stream().map(slot -> Expr.nothing(slot.type())).toList()));
+        Rows rows = Rows.of(
+                new Plan.Join(Source.JoinType.INNER, given, result.plan(), List.of()), List.of(), result.names().columns());
+        return rows.project(rows.values());
+    }
+
     /** A separate analysis that knows the same types, under {@link Conventions#ofAnyWriter}. */
     Analysis ofAnyWriter() {
-        var writer = new Analysis(List.of(), conventions.ofAnyWriter(), catalog);
+        return apart(conventions.ofAnyWriter(), catalog);
+    }
+
+    /** The same for functions, which may follow any setting. It has no search path, and the reader's rights play no part. */
+    Analysis ofWriterIn(ZoneId zone) {
+        return apart(Conventions.unknownBut(zone), catalog.sourceFunctions().orElseThrow().ofWriters());
+    }
+
+    private Analysis apart(Conventions others, Catalog names) {
+        var writer = new Analysis(List.of(), others, names);
         writer.columnTypes.addAll(columnTypes);
         writer.columnTypes.addAll(typesInViews);
         return writer;

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import java.util.stream.Stream;
+import java.time.ZoneId;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.plan.Core;
@@ -75,7 +77,7 @@ final class ComputedColumns {
                             .formatted(column.name(), table.name(), column.type()),
                     column);
         }
-        String reason = "it needs an excluded column, a collation or a function of the source's own";
+        String reason = "it needs an excluded column, a collation, an operator of the source's own or a function that is not in SQL";
         SqlState state = SqlState.FEATURE_NOT_SUPPORTED;
         if (column.standing() == Relation.Computed.Standing.UNCHECKED) {
             state = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
@@ -84,6 +86,9 @@ final class ComputedColumns {
             reason = "the source has stored other values than its expression gives, as after a change of its type";
         } else if (column.expression() != null) {
             try {
+                if (!column.calls().isEmpty()) {
+                    return Casts.toExactly(analysis.functions, withCalls(analysis, column, column.expression(), stored), column.type());
+                }
                 Scope scope = Scope.ofDefinition(List.of()).inner(stored);
                 Node expression = Parser.expression(column.expression());
                 Expr value = analysis.expressions(scope).analyze(expression);
@@ -100,6 +105,25 @@ final class ComputedColumns {
         String message = "the generated column \"%s\" of table \"%s\" cannot be computed here: %s"
                 .formatted(column.name(), table.name(), reason);
         return failing(analysis, state, message, column);
+    }
+
+    /**
+     * PostgreSQL takes a function's word that it is immutable, and stores what it gave to each row's writer. So two
+     * writers with other settings must get the same expression, and that must depend on the row alone.
+     */
+    private static Expr withCalls(Analysis analysis, Relation.Computed column, String sql, FromNamespace stored) {
+        List<Expr> values = Stream.of("UTC", "Asia/Kathmandu")
+                .map(zone -> analysis.ofWriterIn(ZoneId.of(zone)))
+                .map(writer -> writer.part(true, () -> writer.views.bound(sql, List.of(), column.calls(), () -> writer.expressions(Scope.TOP.inner(stored)).analyze(Parser.expression(sql)))))
+                .toList();
+        Expr value = values.getFirst();
+        if (!value.isRepeatable()
+                || value.contains(part -> part instanceof Expr.Clock || part instanceof Expr.Hosted)
+                || (value.contains(part -> part.type().is(Kind.TIMESTAMPTZ)) && !value.equals(values.getLast()))) {
+            throw new PgException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "a function in it has a subquery, or may depend on more than its arguments");
+        }
+        return value;
     }
 
     private static Expr failing(Analysis analysis, SqlState state, String message, Relation.Computed column) {

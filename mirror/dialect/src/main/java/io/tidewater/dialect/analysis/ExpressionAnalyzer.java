@@ -128,6 +128,7 @@ final class ExpressionAnalyzer {
                     case Node.Truth truth -> new Expr.Constant(truth.value(), SqlType.BOOL);
                     case Node.Parameter parameter -> parameter(parameter.index());
                     case Node.Name name -> {
+                        SourceCall.refuseAsColumn(this, name);
                         Expr column = analysis.closed.checked(scope.column(name).value());
                         if (scope.arguments() == null) {
                             analysis.excluded.check(name, scope.names());

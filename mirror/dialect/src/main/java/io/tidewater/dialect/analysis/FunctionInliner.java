@@ -47,6 +47,13 @@ final class FunctionInliner {
         return earlier.computeIfAbsent(call, _ -> inline(site, call));
     }
 
+    /** Whether a call in this query has put the value into a subquery, where grouping would not find it. */
+    boolean passesToSubquery(Scope query, Expr value) {
+        return inlined.getOrDefault(query, Map.of()).entrySet().stream()
+                .anyMatch(call -> call.getValue().contains(Expr.Subquery.class::isInstance)
+                        && call.getKey().arguments().stream().anyMatch(argument -> argument.contains(value::equals)));
+    }
+
     private Expr inline(ExpressionAnalyzer site, Invocation call) {
         var standIns = new StandIns(site, call);
         Invocation plain = standIns.invocation();

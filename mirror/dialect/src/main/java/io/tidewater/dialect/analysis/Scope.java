@@ -149,7 +149,7 @@ record Scope(
                         "missing FROM-clause entry for table \"" + qualifier.getLast() + "\""));
     }
 
-    private Optional<FromNamespace.Table> findTable(List<String> qualifier) {
+    Optional<FromNamespace.Table> findTable(List<String> qualifier) {
         return nearest(level -> level.table(qualifier.getLast())
                 .filter(table -> qualifier.size() == 1 || table.schema().equals(qualifier.get(qualifier.size() - 2))));
     }

@@ -224,7 +224,7 @@ final class SelectAnalyzer {
                                         SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
                             }
                             Node source = place.isPresent() ? written.get(place.get()) : node;
-                            return source == null || select.groupingSets().size() == 1
+                            return source == null || (select.groupingSets().size() == 1 && !analysis.inliner.passesToSubquery(expressions.scope, key))
                                     ? key
                                     : computed.add(source, key);
                         })

@@ -40,6 +40,23 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
         return match.map(chosen -> Invocation.of(site, chosen, values));
     }
 
+    /** At the source {@code t.f} may mean {@code f(t)}. */
+    static void refuseAsColumn(ExpressionAnalyzer site, Node.Name name) {
+        String last = name.parts().getLast();
+        if (name.parts().size() == 2
+                && site.analysis.catalog.sourceFunctions().stream()
+                        .flatMap(all -> all.named(last).stream())
+                        .flatMap(function -> function.signature().parameters().stream().limit(1))
+                        .anyMatch(first -> first.type().relation() != 0)
+                && site.scope.findTable(name.parts().subList(0, 1))
+                        .filter(table -> FromNamespace.find(table.columns(), last).isEmpty())
+                        .isPresent()) {
+            throw PgException.unsupported("calling " + last + " as a column")
+                    .withHint("Write %s(%s).".formatted(last, name.parts().getFirst()))
+                    .at(name.offset());
+        }
+    }
+
     /** Whether whichever function takes the call is one of the source's own, and returns a set of single values. */
     static boolean returnsSetOfValues(Analysis analysis, Node.Call call) {
         return candidates(analysis, call)

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.shape.Harmless;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Call;
@@ -28,8 +29,8 @@ final class Strictness {
             return Expr.nothing(body.type());
         }
         Expr all = Core.and(tests);
-        if (body.type().is(Kind.BOOL) && body.isRepeatable() && !body.isKnownEarly() && isTestOfValues(body)) {
-            // In this form a scan can still test the body's conditions.
+        if (body.type().is(Kind.BOOL) && body.isRepeatable() && !body.isKnownEarly() && Harmless.cannotFail(body)) {
+            // In this form a scan can still test the body's conditions. The body is then computed for nulls too.
             return Call.of(
                     Core.TRUE_OR_UNKNOWN,
                     body.type(),
@@ -48,12 +49,6 @@ final class Strictness {
 
     private static List<Expr> present(Stream<Expr> arguments) {
         return arguments.distinct().map(value -> Core.not(Core.isNull(value))).toList();
-    }
-
-    /** Whether no part of it puts something in place of a null, on which it might then fail. */
-    private static boolean isTestOfValues(Expr body) {
-        return !body.contains(
-                part -> part instanceof Call call && call.operation().has(Operation.Trait.CONDITIONAL));
     }
 
     /** Whether the value is surely null if the argument is. */

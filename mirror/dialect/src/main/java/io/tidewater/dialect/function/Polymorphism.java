@@ -56,6 +56,11 @@ public final class Polymorphism {
         return wantsArray(declared) ? element.array() : element;
     }
 
+    /** A type that a polymorphic parameter takes, given one for its elements. */
+    public static SqlType example(String declared, SqlType element) {
+        return wantsArray(declared) ? element.array() : element;
+    }
+
     /** The type of each argument that a variadic parameter takes. */
     public static String elementOf(String declared) {
         return switch (declared) {

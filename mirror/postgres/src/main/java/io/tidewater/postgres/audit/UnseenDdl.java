@@ -51,6 +51,7 @@ final class UnseenDdl {
     private final Copier.Requests requests;
     private final BiConsumer<MirroredTable, String> onDamage;
     private final UnseenViews views;
+    private final UnseenRoutines routines;
 
     /** By a table's oid, the places of the notices that it waits for. */
     private final Multimap<Long, Long> putOff = HashMultimap.create();
@@ -76,6 +77,7 @@ final class UnseenDdl {
         this.requests = requests;
         this.onDamage = onDamage;
         this.views = new UnseenViews(catalog, receipts, requests);
+        this.routines = new UnseenRoutines(catalog, receipts, requests);
     }
 
     /** What it changes commits with this transaction. */
@@ -85,6 +87,7 @@ final class UnseenDdl {
             return;
         }
         Set<Long> due = endOfCommit > lookedThrough ? look(endOfCommit) : new HashSet<>();
+        routines.resume(endOfCommit);
         putOff.forEach((oid, place) -> {
             if (!receipts.isAwaited(place, endOfCommit)) {
                 due.add(oid);
@@ -126,6 +129,9 @@ final class UnseenDdl {
                     .forEach(table -> changed.add(table.source().oid()));
         }
         sumOfVersions = versions.values().stream().mapToLong(Long::longValue).sum();
+        if (changed.remove(UnseenRoutines.KEY)) {
+            routines.check(endOfCommit);
+        }
         if (changed.remove(VIEWS)) {
             views.check(endOfCommit);
         }

@@ -27,7 +27,12 @@ public final class Readiness {
      * @throws UserError with each thing that is missing, and its fix
      */
     public static List<String> check(ClusterConfig config) {
-        return check(config, link -> InstalledSettings.requireMatches(link, config, Attributes.NONE));
+        return check(config, _ -> {});
+    }
+
+    /** @param visitor gets a connection on which everything is installed, for the moment */
+    public static List<String> check(ClusterConfig config, Consumer<SourceConnection> visitor) {
+        return check(config, link -> InstalledSettings.requireMatches(link, config, Attributes.NONE), visitor);
     }
 
     /**
@@ -35,10 +40,10 @@ public final class Readiness {
      * out what it withholds. So capture judges them, by the mirror's record.
      */
     public static List<String> checkAgain(ClusterConfig config) {
-        return check(config, _ -> {});
+        return check(config, _ -> {}, _ -> {});
     }
 
-    private static List<String> check(ClusterConfig config, Consumer<SourceConnection> checkExclusions) {
+    private static List<String> check(ClusterConfig config, Consumer<SourceConnection> checkExclusions, Consumer<SourceConnection> visitor) {
         SourceDatabase database = SourceDatabase.of(config);
         try (SourceConnection link = database.connect()) {
             TestedVersions.require(link, database);
@@ -55,7 +60,9 @@ public final class Readiness {
             Installation.installInTransaction(link, config);
             refuse(database, Installation.outOfReach(link).values());
             refuse(database, Clashes.fatal(link));
-            return plan(link, config);
+            List<String> plan = plan(link, config);
+            visitor.accept(link);
+            return plan;
         }
     }
 

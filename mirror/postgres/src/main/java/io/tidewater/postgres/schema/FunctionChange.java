@@ -28,6 +28,7 @@ public record FunctionChange(long oid, Optional<SourceFunction> function, boolea
             now.filter(SourceFunction::isDoubted).ifPresent(it -> doubted.add(it.oid()));
         }
         catalog.learn(new Notice.Learned(SourceFunction.TOPIC, Attributes.of(all)));
+        StoredGenerations.checkAfterFunctionsChanged(catalog, before);
         return doubted;
     }
 

@@ -1,5 +1,14 @@
 package io.tidewater.postgres.schema;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.schema.GeneratedColumn;
@@ -36,6 +45,43 @@ public final class StoredGenerations {
                                                 column.stored().orElseThrow())))
                 .map(GeneratedColumn::id)
                 .collect(Collectors.toSet());
+    }
+
+    /** Replacing a function leaves the values that it has given. */
+    static void checkAfterFunctionsChanged(MirrorCatalog catalog, Attributes before) {
+        Supplier<List<SourceFunction>> then = Suppliers.memoize(() -> SourceFunction.all(before));
+        Supplier<List<SourceFunction>> now = Suppliers.memoize(() -> SourceFunction.all(catalog.database()));
+        for (MirroredTable table : catalog.tables()) {
+            Set<Integer> columns = of(table.source()).stream()
+                    .filter(column -> !column.calls().isEmpty() && !reached(column, then.get()).equals(reached(column, now.get())))
+                    .map(GeneratedColumn::id)
+                    .collect(Collectors.toSet());
+            if (!columns.isEmpty()) {
+                catalog.check(table, columns);
+            }
+        }
+    }
+
+    /** By oid, what decides the values of the functions that a column may call, itself or through others. */
+    private static Map<Long, List<?>> reached(GeneratedColumn column, List<SourceFunction> all) {
+        Map<Long, List<?>> reached = new HashMap<>();
+        Deque<SourceFunction> next = new ArrayDeque<>(called(column.calls(), "", all));
+        while (!next.isEmpty()) {
+            SourceFunction function = next.pop();
+            if (reached.put(function.oid(), List.of(function.namespace(), function.name(), function.sql(), function.body())) == null) {
+                function.body().ifPresent(body -> next.addAll(called(
+                        body.definition().calls(), body.quoted() ? body.definition().query().orElse("") : "", all)));
+            }
+        }
+        return reached;
+    }
+
+    private static List<SourceFunction> called(List<SourceFunction.Ref> bound, String quoted, List<SourceFunction> all) {
+        String text = Ascii.toLowerCase(quoted).replace("\"\"", "\"");
+        return all.stream()
+                .filter(function -> bound.stream().anyMatch(ref -> ref.oid() == function.oid())
+                        || text.contains(Ascii.toLowerCase(function.name())))
+                .toList();
     }
 
     /** Whether the rows of a table that becomes a partition need no check for the sake of its new parent. */

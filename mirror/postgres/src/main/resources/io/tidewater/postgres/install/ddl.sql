@@ -52,10 +52,14 @@ BEGIN
       named := named || command.objid;
     ELSIF command.object_type = 'index' AND tag = 'ALTER INDEX' THEN
       named := named || ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = command.objid AND indisprimary);
+    ELSIF command.classid = 'pg_proc'::regclass AND starts_with(tag, 'ALTER') AND statement ~* 'rename|schema|SQL function' THEN
+      named := named || @mirror@.generated_by(ARRAY[command.objid]);
     ELSIF command.classid = 'pg_type'::regclass AND tag = 'ALTER TYPE' THEN
       types := types || command.objid;
     ELSIF command.classid = 'pg_namespace'::regclass AND tag = 'ALTER SCHEMA' THEN
       named := named || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = command.objid);
+      named := named || @mirror@.generated_by(ARRAY(SELECT objid FROM pg_depend
+        WHERE (refclassid, refobjid, classid) = (command.classid, command.objid, 'pg_proc'::regclass)));
       types := types || ARRAY(SELECT oid FROM pg_type WHERE typnamespace = command.objid AND (typtype = 'e' OR typname = 'citext'));
     ELSIF command.classid = 'pg_extension'::regclass AND tag = 'ALTER EXTENSION' THEN
       -- How citext compares depends on whether its schema is on the search path.

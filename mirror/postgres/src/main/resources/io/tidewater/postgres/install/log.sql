@@ -49,7 +49,8 @@ BEGIN
     CASE WHEN current_setting('@mirror@.announcing', true) = 'on'
         -- Unless it tells that a table leaves the publication.
         AND NOT (message ->> 'kind' = 'described' AND message -> 'table' IS NULL) THEN NULL
-      WHEN (message -> 'spellings')::jsonb <> '{}' THEN 0 ELSE (message ->> 'oid')::bigint END, subtransaction::xid,
+      WHEN (message -> 'spellings')::jsonb <> '{}' THEN 0 WHEN message ->> 'kind' = 'functions' THEN 4
+      ELSE (message ->> 'oid')::bigint END, subtransaction::xid,
     ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT value::bigint FROM json_each_text(message #> '{table,ties,toasts}')
       UNION ALL SELECT unnest(ARRAY[(message ->> 'file')::bigint, reltoastrelid::bigint]) FROM pg_class
       WHERE message ->> 'kind' = 'rewriting' AND oid = (message ->> 'oid')::oid),

@@ -8,7 +8,7 @@ CREATE OR REPLACE FUNCTION @mirror@.view_outlines () RETURNS TABLE (id bigint, s
 $$;
 
 -- By table, a number that changes with its definition or its partitions'. Table 0 stands for all that values print by.
--- Table 3 stands for the views.
+-- Table 3 stands for the views, and 4 for the functions, operators and casts.
 CREATE OR REPLACE FUNCTION @mirror@.versions () RETURNS TABLE (root bigint, version bigint) LANGUAGE sql STABLE AS $$
   WITH tables AS MATERIALIZED (
     SELECT oid, xmin, relnamespace, CASE WHEN relkind = 'c' THEN 0 WHEN relispartition THEN coalesce(pg_partition_root(oid), oid) ELSE oid END AS root
@@ -21,6 +21,9 @@ CREATE OR REPLACE FUNCTION @mirror@.versions () RETURNS TABLE (root bigint, vers
     UNION ALL SELECT root, r.oid::text FROM tables t JOIN pg_publication_rel r ON prrelid = t.oid
       JOIN pg_publication p ON p.oid = prpubid AND pubname = '@mirror@'
     UNION ALL SELECT coalesce(pg_partition_root(relation), relation), reason FROM @mirror@.irregular_tables()
+    UNION ALL SELECT 4, concat(count(*), ' ', sum(xmin::text::bigint)) FROM (
+      SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_namespace) routines
     UNION ALL SELECT 3, v::text FROM @mirror@.view_outlines() v
     UNION ALL SELECT 0, xmin::text FROM pg_enum) parts(root, version)
   GROUP BY root

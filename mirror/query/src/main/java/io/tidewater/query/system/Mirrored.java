@@ -59,7 +59,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
                                                 column.id(),
                                                 column.name(),
                                                 SqlType.parse(column.type()),
-                                                null,
+null, List.of(),
                                                 false,
                                                 Relation.Computed.Standing.NAMING)))
                 .toList();
@@ -73,7 +73,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
                                 column.id(),
                                 column.name(),
                                 SqlType.parse(column.type()),
-                                column.expression().orElse(null),
+                                column.expression().orElse(null), column.calls(),
                                 column.stored().isPresent(),
                                 standing(column)))
                         .toList();

@@ -15,7 +15,6 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceServer;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,12 +32,8 @@ final class MirroredFunctions {
         byName = Suppliers.memoize(() -> Multimaps.index(SourceFunction.all(database), SourceFunction::name));
     }
 
-    Collection<SourceFunction> all() {
-        return byName.get().values();
-    }
-
     /** @param inBody gives the session's catalog as a function's body sees it, under another search path */
-    FunctionCatalog seenOn(SearchPath path, SourceAccess access, Function<SearchPath, Catalog> inBody) {
+    FunctionCatalog seenOn(SearchPath path, SourceAccess access, Function<SearchPath, Catalog> inBody, Supplier<Catalog> ofWriters) {
         return new FunctionCatalog() {
             @Override
             public List<SourceFunction> named(String name) {
@@ -79,8 +74,13 @@ final class MirroredFunctions {
             }
 
             @Override
+            public Catalog ofWriters() {
+                return ofWriters.get();
+            }
+
+            @Override
             public Catalog within(SourceFunction function, Actor caller) {
-                SourceRole role = caller instanceof Actor.Role owner
+                SourceRole role = caller instanceof Actor.Role owner && access.exists()
                         ? access.role(owner.oid())
                                 .map(RoleRights::searcher)
                                 .orElseThrow(() -> Denials.unknown("the owner of a function"))

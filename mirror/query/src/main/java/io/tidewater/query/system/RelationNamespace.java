@@ -196,9 +196,7 @@ public final class RelationNamespace {
         @Override
         public Optional<FunctionCatalog> sourceFunctions() {
             return Optional.of(namespace.functions.seenOn(
-                    path,
-                    rights.access(),
-                    inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants)));
+path, rights.access(), inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants), () -> namespace.catalog(database, SearchPath.EMPTY)));
         }
 
         @Override

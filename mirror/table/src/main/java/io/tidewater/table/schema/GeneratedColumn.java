@@ -1,5 +1,6 @@
 package io.tidewater.table.schema;
 
+import java.util.Objects;
 import io.tidewater.base.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -11,9 +12,14 @@ import java.util.Optional;
  * @param id gives its place among the stored columns
  * @param type the source's name for it
  * @param expression SQL over the stored columns; empty if the mirror cannot be sure to compute the same
+ * @param calls the source's own functions in it
  * @param stored the type in which the source keeps its values; empty if it computes them as they are read, or the mirror never does
  */
-public record GeneratedColumn(int id, String name, String type, Optional<String> expression, Optional<Stored> stored) {
+public record GeneratedColumn(int id, String name, String type, Optional<String> expression, List<SourceFunction.Ref> calls, Optional<Stored> stored) {
+    public GeneratedColumn {
+        calls = Objects.requireNonNullElse(calls, List.of());
+    }
+
     public record Stored(long type, int typmod) {}
 
     /** Whether the mirror computes it while the source stores it, so that the two can differ. */

@@ -33,6 +33,9 @@ public record SourceFunction(
         Optional<Body> body) {
     public static final String TOPIC = "functions";
 
+    /** How {@code functions.sql} begins that obstacle. */
+    private static final String OF_EXTENSION = "it belongs to the extension ";
+
     public SourceFunction {
         requireNonNull(namespace);
         requireNonNull(name);
@@ -88,6 +91,10 @@ public record SourceFunction(
 
     public SourceFunction with(Optional<Body> other) {
         return new SourceFunction(oid, stamp, namespace, name, signature, builtIns, obstacle, sql, other);
+    }
+
+    public Optional<String> extension() {
+        return obstacle.filter(it -> it.startsWith(OF_EXTENSION)).map(it -> it.substring(OF_EXTENSION.length()));
     }
 
     /** Its name and parameters alone, for the function with an oid. */

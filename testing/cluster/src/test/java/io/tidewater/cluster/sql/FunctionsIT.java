@@ -39,6 +39,9 @@ class FunctionsIT {
     private static Connection source;
     private static Connection live;
 
+    /** What {@code postgres check} printed before anything was installed. */
+    private static String checked;
+
     @BeforeAll
     static void up() throws SQLException {
         postgres = TestPostgres.start(Integer.getInteger("postgres", 15), "jit = off");
@@ -48,6 +51,12 @@ class FunctionsIT {
                 Corpus.resource(FunctionsIT.class, "functions-schema.sql").split("\n(?=CREATE)", -1)) {
             Corpus.execute(source, statement);
         }
+        checked = TestCluster.execute(new ProcessBuilder(
+                        TestCluster.ROOT.resolve("tidewater").toString(), "postgres", "check", postgres.url("postgres"),
+                        "--set", "source.exclude_columns=orgs.secret", "--set", "source.exclude_tables=vault"))
+                .succeeded()
+                .out();
+        assertThat(rows(source, "SELECT count(*) FROM pg_event_trigger")).containsExactly("0");
         cluster = TestCluster.ofPostgres(
                 dir,
                 postgres.url("postgres"),
@@ -108,6 +117,79 @@ class FunctionsIT {
             """)
     void aFunctionThatCannotBeServedIsRefusedWithItsNameAndTheReason(String call, String name, String reason) {
         assertThat(failure(live, "SELECT " + call)).startsWith("0A000").contains('"' + name + '"', reason);
+    }
+
+    @Test
+    void aFunctionThatIsCalledLikeAColumnIsNotSaidToBeMissing() {
+        assertThat(failure(live, "SELECT t.caption FROM trips t")).startsWith("0A000").contains("caption(t)");
+    }
+
+    @Test
+    void checkListsJustWhatIsRefused() {
+        assertThat(checked.substring(checked.indexOf("will be refused")).lines().skip(1).map(line -> line.replaceFirst("  - (.*?): .*", "$1")))
+                .containsExactly(
+                        "view public.asking",
+                        "view public.cataloguing",
+                        "function public.any_org()",
+                        "function public.asks()",
+                        "function public.checked(integer)",
+                        "function public.factorial_of(integer)",
+                        "function public.kind(boolean)",
+                        "function public.knows()",
+                        "function public.opens(text)",
+                        "function public.procedural(integer)",
+                        "function public.product(numeric)",
+                        "function public.relations()",
+                        "function public.relays()",
+                        "function public.searches(text)",
+                        "function public.sets()",
+                        "function public.two_steps()",
+                        "function public.writes()",
+                        "function public.zoned(timestamp with time zone)",
+                        "functions of the extension fuzzystrmatch",
+                        "policy by_search on public.memos");
+        assertThat(checked).contains("public.writes(): it runs DELETE", "on public.memos: function \"searches\" cannot be called here");
+    }
+
+    @Test
+    void aStoredColumnHasTheValuesThatItsFunctionGaveOrIsRefused() throws SQLException {
+        change("""
+                CREATE FUNCTION base() RETURNS int IMMUTABLE RETURN 1;
+                CREATE FUNCTION next_to(t text) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT t::int + public.base()';
+                CREATE FUNCTION local_day(t timestamptz) RETURNS date IMMUTABLE RETURN t::date;
+                CREATE TABLE made (id int PRIMARY KEY, t text, at timestamptz,
+                  next int GENERATED ALWAYS AS (next_to(t)) STORED, day date GENERATED ALWAYS AS (local_day(at)) STORED);
+                SET TimeZone = 'Asia/Tokyo'; INSERT INTO made VALUES (1, '4', '2026-01-01 20:00 UTC'); RESET TimeZone""");
+        assertThat(settled("SELECT next FROM made")).isEqualTo(ask(source, "SELECT next FROM made"));
+        assertThat(settled("SELECT day FROM made")).isIn("0A000", ask(source, "SELECT day FROM made"));
+
+        change("ALTER FUNCTION next_to RENAME TO beside");
+        assertThat(settled("SELECT next FROM made")).isEqualTo(ask(source, "SELECT next FROM made"));
+        change("CREATE OR REPLACE FUNCTION base() RETURNS int IMMUTABLE RETURN 2");
+        assertThat(settled("SELECT next FROM made")).isIn("0A000", ask(source, "SELECT next FROM made"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            id FROM trips WHERE org = seven(id) AND within(km, 10, 40) | id FROM trips WHERE org = 7 AND km >= 10 AND km < 40
+            id FROM trips_of(2) WHERE km > 1                           | id FROM (SELECT * FROM trips WHERE org = 2 ORDER BY id DESC LIMIT NULL) t WHERE km > 1
+            org_name(2)                                                | (SELECT name FROM orgs WHERE id = 2)
+            count(*) FROM trips WHERE org IN (SELECT paid_orgs())      | count(*) FROM trips WHERE org IN (SELECT id FROM orgs WHERE plan > 'free')
+            """)
+    void aCallNarrowsTheScansAsTheSameTextByHandDoes(String call, String byHand) throws SQLException {
+        assertThat(scans(call)).isEqualTo(scans(byHand)).anyMatch(line -> line.contains("pushed down"));
+    }
+
+    private static List<String> scans(String select) throws SQLException {
+        return rows(live, "EXPLAIN SELECT " + select).stream()
+                .filter(line -> line.matches(".*(Scan on|Columns|pushed down).*"))
+                .toList();
+    }
+
+    /** The first outcome that is not "try again". */
+    private static Object settled(String query) {
+        Eventually.until(query, () -> !outcome(live, query).equals("55000"));
+        return outcome(live, query);
     }
 
     @Test

@@ -447,19 +447,33 @@ class RareFormsIT {
     }
 
     @Test
-    @KnownBug(value = "No event trigger lists such a routine", failsWith = "the refusal", intermittent = true)
     void aRoutineThatFiredNoEventTriggerCountsFromItsCommit() throws SQLException {
         change("CREATE SCHEMA quiet; CREATE TABLE quiet.marks (id int PRIMARY KEY, a text, b varchar)");
         onBoth("SET search_path = quiet");
-        update(source, """
-                SET event_triggers = off; CREATE FUNCTION strpos(text, varchar) RETURNS int RETURN 7; RESET event_triggers;
-                INSERT INTO marks VALUES (1, 'a', 'b')""");
-        awaitRow("SELECT id FROM quiet.marks");
-
-        assertThat((Throwable)
-                        catchThrowableOfType(SQLException.class, () -> rows(live, "SELECT strpos(a, b) FROM marks")))
-                .as("the refusal")
-                .hasFieldOrPropertyWithValue("SQLState", "0A000");
+        List<Map.Entry<String, String>> steps = List.of(
+                Map.entry("strpos(a, b)", "CREATE FUNCTION strpos(text, varchar) RETURNS int RETURN 7"),
+                Map.entry("strpos(a, b)", "CREATE OR REPLACE FUNCTION strpos(text, varchar) RETURNS int RETURN 8"),
+                Map.entry("a || b", "CREATE OPERATOR || (LEFTARG = text, RIGHTARG = varchar, FUNCTION = strpos)"),
+                Map.entry("strpos(a, b)", "DROP FUNCTION strpos(text, varchar) CASCADE"));
+        for (int id = 0; id < steps.size(); id++) {
+            update(
+                    source,
+                    "SET event_triggers = off; %s; RESET event_triggers; INSERT INTO marks VALUES (%d, 'a', 'b')"
+                            .formatted(steps.get(id).getValue(), id));
+            awaitRow("SELECT id FROM quiet.marks WHERE id = " + id);
+            String query = "SELECT %s FROM marks WHERE id = 0".formatted(steps.get(id).getKey());
+            if (query.contains("||")) {
+                assertRefused(query);
+                continue;
+            }
+            List<String> expected = rows(source, query);
+            Eventually.until(query, () -> {
+                SQLException failure = catchThrowableOfType(
+                        SQLException.class, () -> assertThat(rows(live, query)).isEqualTo(expected));
+                assertThat(failure == null || failure.getSQLState().equals("55000")).as("%s", failure).isTrue();
+                return failure == null;
+            });
+        }
     }
 
     @Test

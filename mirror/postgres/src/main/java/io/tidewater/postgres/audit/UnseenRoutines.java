@@ -1,0 +1,113 @@
+package io.tidewater.postgres.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import io.tidewater.base.Json;
+import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.schema.FunctionChange;
+import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.Notice;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceRoutine;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The part of {@link UnseenDdl} for functions, operators and casts. */
+final class UnseenRoutines {
+    /** What stands for them in {@code versions}, and in the receipts of functions' notices. */
+    static final long KEY = 4;
+
+    private record Outline(long oid, long stamp, String namespace, String name) {}
+
+    private final MirrorCatalog catalog;
+    private final Receipts receipts;
+    private final Copier.Requests requests;
+
+    /** The places of the notices that must come before the mirror can be compared with the source. */
+    private Collection<Long> awaited = List.of();
+
+    UnseenRoutines(MirrorCatalog catalog, Receipts receipts, Copier.Requests requests) {
+        this.catalog = catalog;
+        this.receipts = receipts;
+        this.requests = requests;
+    }
+
+    /** Takes up a check that had to wait. */
+    void resume(long endOfCommit) {
+        if (!awaited.isEmpty() && awaited.stream().noneMatch(place -> receipts.isAwaited(place, endOfCommit))) {
+            checkFunctions(endOfCommit);
+        }
+    }
+
+    void check(long endOfCommit) {
+        checkOperatorsAndCasts(endOfCommit);
+        checkFunctions(endOfCommit);
+    }
+
+    /** Listing one early only refuses its uses early. */
+    private void checkOperatorsAndCasts(long endOfCommit) {
+        Map<String, List<SourceRoutine>> known = SourceRoutine.byName(catalog.database());
+        Map<String, List<SourceRoutine>> now = new HashMap<>();
+        receipts.link()
+                .query(
+                        "SELECT * FROM @mirror@.routines() WHERE @mirror@.is_convertible(overloads)",
+                        row -> Map.entry(row.getString(1), List.of(Json.parse(row.getString(2).getBytes(UTF_8), SourceRoutine[].class))))
+                .forEach(entry -> now.put(entry.getKey(), entry.getValue()));
+        if (!now.entrySet().stream().allMatch(each -> known.getOrDefault(each.getKey(), List.of()).containsAll(each.getValue()))) {
+            // The place stands for the writer, which is not known.
+            catalog.learn(new Notice.Learned(SourceRoutine.NEW.of(endOfCommit), SourceRoutine.attributes(now)));
+            requests.supersedeRoutinesOf(endOfCommit);
+        }
+    }
+
+    private void checkFunctions(long endOfCommit) {
+        Map<Long, Outline> now = Maps.uniqueIndex(
+                receipts.link()
+                        .query(
+                                """
+                                SELECT id::bigint, stamp, schema, proname FROM @mirror@.own_functions() JOIN pg_proc p ON p.oid = id
+                                WHERE @mirror@.is_convertible(schema || proname)""",
+                                row -> new Outline(row.getLong(1), row.getLong(2), row.getString(3), row.getString(4))),
+                Outline::oid);
+        // After the outlines, so that it has the notices of all DDL that they show.
+        awaited = receipts.awaited(endOfCommit).get(KEY);
+        if (!awaited.isEmpty()) {
+            return;
+        }
+        // A grant writes a function's row too, and its notice names none.
+        Set<Long> writers = Set.copyOf(receipts.link()
+                .query(
+                        "SELECT DISTINCT id::text::bigint FROM @mirror@.receipts, unnest(ARRAY[xid(writer), subtransaction]) id WHERE id IS NOT NULL",
+                        row -> row.getLong(1)));
+        Map<Long, SourceFunction> known = Maps.uniqueIndex(SourceFunction.all(catalog.database()), SourceFunction::oid);
+        List<Long> stale = Sets.union(now.keySet(), known.keySet()).stream()
+                .filter(oid -> !(known.get(oid) instanceof SourceFunction function
+                        && now.get(oid) instanceof Outline outline
+                        && function.namespace().equals(outline.namespace())
+                        && function.name().equals(outline.name())
+                        && (function.stamp() == outline.stamp() || writers.contains(outline.stamp()))))
+                .toList();
+        if (!stale.isEmpty()) {
+            doubt(stale);
+        }
+    }
+
+    /** The source's catalog is ahead of the stream, so what it says is only good for making calls wait. */
+    private void doubt(List<Long> oids) {
+        List<FunctionChange> changes = receipts.link()
+                .query(
+                        "SELECT change::text FROM @mirror@.function_changes(?::bigint[]::oid[], 'unread') change",
+                        row -> Json.parse(row.getString(1).getBytes(UTF_8), FunctionChange.class),
+                        (Object) Longs.toArray(oids));
+        var _ = FunctionChange.apply(
+                changes.stream().map(change -> change.unproven(catalog.database())).toList(), catalog);
+        oids.forEach(requests::announceFunction);
+    }
+}
