@@ -115,6 +115,7 @@ class ForgeryAcrossACrashTest {
                 "{'kind': 'described', 'oid': #, 'table': {}}",
                 "{'kind': 'described', 'oid': 1, 'table': {}, 'empty_leaves': []}",
                 "{'kind': 'view', 'oid': 1, 'heading': {}}",
+                "{'kind': 'functions', 'changes': [{'oid': 1, 'function': {}}]}",
                 "{'kind': 'learned', 'topic': 'x'}",
                 "{'kind': 'renamed'}"
             })

@@ -74,7 +74,7 @@ SELECT by_path(), own_path(), no_path(), kind(1)
 SELECT auth.uid(), auth.jwt() ->> 'role', (SELECT auth.uid()) IS NULL
 SELECT org_name(org + 1), count(*), sum(org + 1) FROM trips GROUP BY org + 1 ORDER BY org + 1
 SELECT org_name(org + 1), org FROM trips GROUP BY org + 1
-SELECT id, divides(org - 1, 2), divides(org, NULL), divides(0, org) FROM trips ORDER BY id
+SELECT id, divides(org, 2), divides(org, NULL), divides(0, org) FROM trips ORDER BY id
 SELECT id, triangle(id), next_pair(id), "Odd name"("A b" => id) FROM orgs ORDER BY id
 SELECT o.id, p.* FROM orgs o, padded(o.id) p ORDER BY 1, 2, 3
 SELECT t.id, o, (SELECT min(n) FROM orgs_from(t.org) n) FROM trips t LEFT JOIN orgs_from(t.org) o ON o > 2 WHERE t.id < 7 ORDER BY 1, 2

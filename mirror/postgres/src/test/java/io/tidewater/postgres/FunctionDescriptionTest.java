@@ -1,0 +1,92 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.testkit.Eventually;
+import java.sql.Connection;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What capture publishes of functions, and when. */
+class FunctionDescriptionTest extends OnEachVersion {
+    @Test
+    void theTextOfAFunctionThatMayReadWhatIsExcludedStaysOut() {
+        rig.sql("""
+                CREATE SCHEMA vault; CREATE TABLE vault."Odd keys" (k text); CREATE TABLE vault.people (id int); CREATE EXTENSION citext;
+                CREATE TABLE people (id int PRIMARY KEY, ssn text); CREATE VIEW numbers AS SELECT ssn AS n FROM people;
+                CREATE FUNCTION earlier() RETURNS int LANGUAGE sql AS $$ SELECT id FROM public.PEOPLE WHERE SSN = 'private' $$""");
+        rig.set("source.exclude_columns", "public.people.ssn");
+        rig.set("source.exclude_tables", "vault.*");
+        rig.start();
+        rig.sql("""
+                CREATE FUNCTION quoted() RETURNS bigint LANGUAGE sql AS $$ SELECT count(*) FROM "vault" . "Odd keys" WHERE k = 'private' $$;
+                CREATE FUNCTION by_view() RETURNS text LANGUAGE sql AS $$ SELECT n FROM numbers WHERE n = 'private' $$;
+                CREATE FUNCTION bound(s text = 'private') RETURNS int RETURN (SELECT id FROM people WHERE ssn = s);
+                CREATE FUNCTION by_row() RETURNS int RETURN (SELECT id FROM people p WHERE p::text ~ 'private');
+                CREATE FUNCTION by_call() RETURNS int LANGUAGE sql AS $$ SELECT bound ('private') $$;
+                CREATE FUNCTION by_text() RETURNS xml LANGUAGE sql AS $$ SELECT query_to_xml('TABLE peo' || 'ple', true, true, 'private') $$;
+                CREATE FUNCTION by_sample() RETURNS name LANGUAGE sql AS $$ SELECT attname FROM pg_stats WHERE most_common_vals::text = '{private}' $$;
+                CREATE FUNCTION unread() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'private'; END $$;
+                CREATE FUNCTION by_unread() RETURNS bool RETURN unread() = 'private';
+                CREATE VIEW calling AS SELECT bound('private');
+                ALTER TABLE people ENABLE ROW LEVEL SECURITY; CREATE POLICY calling ON people USING (id = bound('private'));
+                CREATE FUNCTION harmless() RETURNS int LANGUAGE sql AS 'SELECT max(id) FROM public.people'""");
+
+        Snapshot published = rig.settled();
+        assertThat(published.database().values().toString()).doesNotContain("private");
+        assertThat(text(published, "harmless")).isPresent();
+    }
+
+    @Test
+    void aLockedTableHoldsUpOnlyTheBodiesThatAreBoundToIt() throws Exception {
+        rig.sql("""
+                CREATE TABLE t (id int PRIMARY KEY); CREATE FUNCTION free() RETURNS int RETURN 1;
+                CREATE UNLOGGED TABLE busy (id int); CREATE FUNCTION abs(text) RETURNS bigint RETURN (SELECT count(*) FROM busy)""");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql("ALTER FUNCTION abs(text) STRICT; CREATE OR REPLACE FUNCTION free() RETURNS int RETURN 2");
+        try (Connection migration = rig.connect()) {
+            migration.createStatement().execute("BEGIN; LOCK busy");
+            rig.sql("SET lock_timeout = '20s'; ALTER FUNCTION abs(text) RENAME TO sign");
+            rig.startCapture();
+            rig.caughtUp();
+
+            assertThat(text(rig.published(), "free")).contains("RETURN 2");
+            assertThat(text(rig.published(), "sign").orElseThrow()).contains("public.busy");
+        }
+    }
+
+    @Test
+    void aFunctionThatIsMadeWhileItsSchemaIsRenamedIsFoundUnderTheNewName() throws Exception {
+        rig.sql("CREATE SCHEMA before; CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        try (Connection slow = rig.connect()) {
+            slow.createStatement().execute("BEGIN; CREATE FUNCTION before.abs(text) RETURNS int RETURN 1");
+            rig.sql("ALTER SCHEMA before RENAME TO after");
+            slow.createStatement().execute("COMMIT");
+        }
+        rig.sql("INSERT INTO t VALUES (1)");
+        long end = rig.endOfLog();
+        rig.startCapture();
+        rig.caughtUp();
+
+        assertThat(function(rig.at(end), "abs").namespace()).isEqualTo("after");
+        Eventually.until("it is described again", () -> text(rig.published(), "abs").isPresent());
+    }
+
+    private static Optional<String> text(Snapshot snapshot, String name) {
+        return function(snapshot, name).body().flatMap(body -> body.definition().query());
+    }
+
+    private static SourceFunction function(Snapshot snapshot, String name) {
+        return SourceFunction.all(snapshot.database()).stream()
+                .filter(function -> function.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+}
