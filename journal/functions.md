@@ -15,7 +15,7 @@ Only the last option was built. The others were weighed by reading.
 What that needed besides:
 
 - Aggregates, windows and sets in an argument are hidden behind slots, or the body would take them for its own. A volatile argument that the body uses twice becomes the one element of an array, and the body is mapped over that. A subquery would have been run once for all rows.
-- `STRICT` adds a test only for an argument whose null the body does not pass on by itself. A boolean body first always became `tests AND body`, so that scans could use it. That computed `a > 0 AND 10 / a > b` twice, DuckDB hoisted the division, and it failed for zero. Now only a body that cannot fail takes that form.
+- `STRICT` adds a test only for an argument whose null the body does not pass on by itself. A boolean body becomes `tests AND body`, so that scans can use it. But that computes the body for null arguments too, so only a body that cannot fail takes that form.
 - A scalar body gets `LIMIT 1`, unless it has one row by its form or asks for a primary key.
 - PostgreSQL drops an unused argument that returns a set if its planner inlines the call, and not otherwise. The comparison with PostgreSQL showed that (1 row against 3), so it is refused.
 
@@ -29,15 +29,16 @@ Functions in other languages are listed too, since they may win.
 Event triggers announce each function, under the lock that views use. Bound bodies name tables and functions by oid. A poll finds what changes a description without DDL on the function.
 The look for unseen DDL sums the `xmin` of the database's own functions, operators and casts, and compares in detail only when that changes and no notice is on its way.
 
-Measured once on PostgreSQL 15, on a shared 32-core machine under a load of 60 to 80, so the figures are rough:
+Measured once on PostgreSQL 15, on a shared 32-core machine under a load of 60 to 170, so the figures are rough:
 
-| | 120 functions | 3,120 functions |
-|---|---|---|
-| The poll, once a second | 3.7 ms | 7.3 ms |
-| The look for unseen DDL, with all its other parts | 5.6 ms | 4.7 ms |
-| Describing all, at each start of capture | | 660 ms |
+| with 3,120 functions, a third of them in SQL | time |
+|---|---|
+| A version of each function. This was the poll at first. | 20 ms, or 0.8 to 1 s while anything is excluded |
+| A digest of the catalogs behind them. Now this is polled, and the versions are read only when it changes. | 2 ms, and the look below while anything is excluded |
+| The look for unseen DDL, with all its other parts | 4.7 ms; 5.6 ms with 120 functions, so the difference is within the noise |
+| Describing all, at each start of capture | 660 ms |
 
-Creating the 3,000, each in its own transaction, took 13.5 s.
+Creating 3,000, each in its own transaction, took 13.5 s.
 
 ## Exclusions
 

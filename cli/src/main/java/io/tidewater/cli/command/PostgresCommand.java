@@ -21,7 +21,9 @@ import picocli.CommandLine.Parameters;
             "  tidewater postgres uninstall"
         })
 public final class PostgresCommand {
-    @Command(description = "Says what is missing, or what `up --source` would create and alter, and which views, functions and policies it could not serve. Changes nothing.")
+    @Command(
+            description =
+                    "Says what is missing, or what `up --source` would create and alter, and which views, functions and policies it could not serve. Changes nothing.")
     void check(@Parameters(paramLabel = "URL") String url, @Mixin SetOption given) {
         Map<String, String> settings = new HashMap<>(given.values());
         settings.put(Settings.SOURCE_URL.name(), url);

@@ -1,12 +1,12 @@
 package io.tidewater.dialect;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.tidewater.pgsql.codec.InputStyle;
 import io.tidewater.pgsql.codec.OwnAbbreviations;
 import io.tidewater.pgsql.settings.Convention;
 import java.time.ZoneId;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * All that a translation knows of its session's settings.
@@ -43,7 +43,10 @@ public record Conventions(Times times, Times literals, Map<Convention, String> u
     public static Conventions unknownBut(ZoneId zone) {
         Times times = usual(zone).times;
         Map<Convention, String> unknown = Stream.of(
-                        Convention.FLOAT_DIGITS, Convention.BYTEA_OUTPUT, Convention.DATE_STYLE, Convention.INTERVAL_STYLE)
+                        Convention.FLOAT_DIGITS,
+                        Convention.BYTEA_OUTPUT,
+                        Convention.DATE_STYLE,
+                        Convention.INTERVAL_STYLE)
                 .collect(Collectors.toMap(convention -> convention, _ -> Convention.UNKNOWN));
         return new Conventions(times, times, unknown, false);
     }

@@ -28,7 +28,13 @@ public sealed interface Relation {
      * @param stored whether the source computes it as each row is written, and not as it is read
      */
     record Computed(
-            int id, String name, SqlType type, @Nullable String expression, List<SourceFunction.Ref> calls, boolean stored, Standing standing) {
+            int id,
+            String name,
+            SqlType type,
+            @Nullable String expression,
+            List<SourceFunction.Ref> calls,
+            boolean stored,
+            Standing standing) {
         /** Whether the expression gives the values that the source has stored. */
         public enum Standing {
             SOUND,

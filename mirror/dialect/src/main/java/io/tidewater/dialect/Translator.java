@@ -1,6 +1,5 @@
 package io.tidewater.dialect;
 
-import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.dialect.analysis.Analysis;
 import io.tidewater.dialect.analysis.CopiedTable;
 import io.tidewater.dialect.duckdb.Carriers;
@@ -19,6 +18,7 @@ import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.SourceFunction;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

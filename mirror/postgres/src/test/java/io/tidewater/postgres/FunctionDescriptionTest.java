@@ -76,7 +76,8 @@ class FunctionDescriptionTest extends OnEachVersion {
         rig.caughtUp();
 
         assertThat(function(rig.at(end), "abs").namespace()).isEqualTo("after");
-        Eventually.until("it is described again", () -> text(rig.published(), "abs").isPresent());
+        Eventually.until(
+                "it is described again", () -> text(rig.published(), "abs").isPresent());
     }
 
     private static Optional<String> text(Snapshot snapshot, String name) {

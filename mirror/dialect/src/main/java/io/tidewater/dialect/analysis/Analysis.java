@@ -1,12 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import java.time.ZoneId;
-import io.tidewater.dialect.syntax.Source;
-import java.util.stream.IntStream;
-import io.tidewater.dialect.function.SourceOverloads;
-import io.tidewater.dialect.function.Polymorphism;
-import io.tidewater.dialect.plan.Slot;
-import io.tidewater.table.schema.SourceFunction;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
@@ -16,23 +9,30 @@ import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.ParameterTypes;
+import io.tidewater.dialect.function.Polymorphism;
+import io.tidewater.dialect.function.SourceOverloads;
 import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.type.UserType;
+import io.tidewater.table.schema.SourceFunction;
+import java.time.ZoneId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The analysis of one statement, and what its parts share. */
@@ -47,7 +47,7 @@ public final class Analysis {
     public record Result(
             Plan.Select plan, List<ResultColumn> columns, List<SqlType> parameterTypes, List<Relation> guarded) {}
 
-    private final Conventions conventions;
+    final Conventions conventions;
 
     /** That of the part which is being analyzed. */
     Catalog catalog;
@@ -119,9 +119,10 @@ public final class Analysis {
         var analysis = new Analysis(List.of(), conventions, catalog);
         List<Slot> arguments = function.signature().parameters().stream()
                 .map(SourceFunction.Parameter::type)
-                .map(type -> new Slot(Polymorphism.isPolymorphic(type.name())
-                        ? Polymorphism.example(type.name(), any)
-                        : new DeclaredTypes(analysis).of(type)))
+                .map(type -> new Slot(
+                        Polymorphism.isPolymorphic(type.name())
+                                ? Polymorphism.example(type.name(), any)
+                                : new DeclaredTypes(analysis).of(type)))
                 .toList();
         var match = new SourceOverloads.Match(
                 new SourceOverloads.Candidate(Optional.of(function), function.signature(), 0),
@@ -130,9 +131,14 @@ public final class Analysis {
         ExpressionAnalyzer site = analysis.expressions(Scope.TOP);
         Input result = analysis.inliner.rows(site, Invocation.of(site, match, List.copyOf(arguments)), "", false);
         var given = new Plan.Values(
-                arguments, List.of(arguments.stream().map(slot -> Expr.nothing(slot.type())).toList()));
+                arguments,
+                List.of(arguments.stream()
+                        .map(slot -> Expr.nothing(slot.type()))
+                        .toList()));
         Rows rows = Rows.of(
-                new Plan.Join(Source.JoinType.INNER, given, result.plan(), List.of()), List.of(), result.names().columns());
+                new Plan.Join(Source.JoinType.INNER, given, result.plan(), List.of()),
+                List.of(),
+                result.names().columns());
         return rows.project(rows.values());
     }
 
@@ -143,7 +149,9 @@ public final class Analysis {
 
     /** The same for functions, which may follow any setting. It has no search path, and the reader's rights play no part. */
     Analysis ofWriterIn(ZoneId zone) {
-        return apart(Conventions.unknownBut(zone), catalog.sourceFunctions().orElseThrow().ofWriters());
+        return apart(
+                Conventions.unknownBut(zone),
+                catalog.sourceFunctions().orElseThrow().ofWriters());
     }
 
     private Analysis apart(Conventions others, Catalog names) {

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.stream.Stream;
-import java.time.ZoneId;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.plan.Core;
@@ -14,12 +12,14 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.schema.Column;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Adds to a table's scan the columns that are not stored. Only those that a query uses are ever evaluated. */
 final class ComputedColumns {
@@ -77,7 +77,8 @@ final class ComputedColumns {
                             .formatted(column.name(), table.name(), column.type()),
                     column);
         }
-        String reason = "it needs an excluded column, a collation, an operator of the source's own or a function that is not in SQL";
+        String reason =
+                "it needs an excluded column, a collation, an operator of the source's own or a function that is not in SQL";
         SqlState state = SqlState.FEATURE_NOT_SUPPORTED;
         if (column.standing() == Relation.Computed.Standing.UNCHECKED) {
             state = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
@@ -87,7 +88,10 @@ final class ComputedColumns {
         } else if (column.expression() != null) {
             try {
                 if (!column.calls().isEmpty()) {
-                    return Casts.toExactly(analysis.functions, withCalls(analysis, column, column.expression(), stored), column.type());
+                    return Casts.toExactly(
+                            analysis.functions,
+                            withCalls(analysis, column, column.expression(), stored),
+                            column.type());
                 }
                 Scope scope = Scope.ofDefinition(List.of()).inner(stored);
                 Node expression = Parser.expression(column.expression());
@@ -114,14 +118,22 @@ final class ComputedColumns {
     private static Expr withCalls(Analysis analysis, Relation.Computed column, String sql, FromNamespace stored) {
         List<Expr> values = Stream.of("UTC", "Asia/Kathmandu")
                 .map(zone -> analysis.ofWriterIn(ZoneId.of(zone)))
-                .map(writer -> writer.part(true, () -> writer.views.bound(sql, List.of(), column.calls(), () -> writer.expressions(Scope.TOP.inner(stored)).analyze(Parser.expression(sql)))))
+                .map(writer -> writer.part(
+                        true,
+                        () -> writer.views.bound(
+                                sql,
+                                List.of(),
+                                column.calls(),
+                                () -> writer.expressions(Scope.TOP.inner(stored))
+                                        .analyze(Parser.expression(sql)))))
                 .toList();
         Expr value = values.getFirst();
         if (!value.isRepeatable()
                 || value.contains(part -> part instanceof Expr.Clock || part instanceof Expr.Hosted)
                 || (value.contains(part -> part.type().is(Kind.TIMESTAMPTZ)) && !value.equals(values.getLast()))) {
             throw new PgException(
-                    SqlState.FEATURE_NOT_SUPPORTED, "a function in it has a subquery, or may depend on more than its arguments");
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a function in it has a subquery, or may depend on more than its arguments");
         }
         return value;
     }

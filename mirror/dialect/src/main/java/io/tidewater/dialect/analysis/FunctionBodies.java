@@ -3,6 +3,7 @@ package io.tidewater.dialect.analysis;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.function.ConventionRules;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Query;
@@ -82,6 +83,9 @@ final class FunctionBodies {
         Supplier<T> body = () -> analysis.part(true, () -> {
             call.arguments().forEach(argument -> analysis.learn(argument.type()));
             call.columns().forEach(column -> analysis.learn(column.type()));
+            if (call.body().quoted()) {
+                ConventionRules.checkText(analysis.conventions, sql);
+            }
             return analyzer.apply(Parser.body(sql, !call.body().quoted()));
         });
         Supplier<T> named = call.body().quoted()

@@ -140,11 +140,13 @@ final class FunctionInliner {
     private Rows set(Invocation call) {
         Rows rows = analysis.bodies.analyze(call, body -> declared(call, query(call, body)));
         List<Expr> present = Strictness.conditions(call);
-        if (present.isEmpty() && !call.sql().definer()) {
+        // A policy is as trusted as the function, and should narrow its scans by the result.
+        boolean hides = call.sql().definer() && !analysis.policies.areOpen();
+        if (present.isEmpty() && !hides) {
             return rows;
         }
         Input all = rows.asInput(analysis.functions);
-        Input shown = call.sql().definer() ? analysis.views.fenced(all) : all;
+        Input shown = hides ? analysis.views.fenced(all) : all;
         return new Rows(
                 Plan.Select.of(shown.plan(), present, List.of()).arranged(Plan.Arrangement.ordered(shown.order())),
                 shown.names().columns(),

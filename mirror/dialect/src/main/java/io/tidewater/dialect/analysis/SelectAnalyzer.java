@@ -224,7 +224,9 @@ final class SelectAnalyzer {
                                         SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
                             }
                             Node source = place.isPresent() ? written.get(place.get()) : node;
-                            return source == null || (select.groupingSets().size() == 1 && !analysis.inliner.passesToSubquery(expressions.scope, key))
+                            return source == null
+                                            || (select.groupingSets().size() == 1
+                                                    && !analysis.inliner.passesToSubquery(expressions.scope, key))
                                     ? key
                                     : computed.add(source, key);
                         })

@@ -46,10 +46,13 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
         if (name.parts().size() == 2
                 && site.analysis.catalog.sourceFunctions().stream()
                         .flatMap(all -> all.named(last).stream())
-                        .flatMap(function -> function.signature().parameters().stream().limit(1))
+                        .flatMap(function ->
+                                function.signature().parameters().stream().limit(1))
                         .anyMatch(first -> first.type().relation() != 0)
-                && site.scope.findTable(name.parts().subList(0, 1))
-                        .filter(table -> FromNamespace.find(table.columns(), last).isEmpty())
+                && site.scope
+                        .findTable(name.parts().subList(0, 1))
+                        .filter(table ->
+                                FromNamespace.find(table.columns(), last).isEmpty())
                         .isPresent()) {
             throw PgException.unsupported("calling " + last + " as a column")
                     .withHint("Write %s(%s).".formatted(last, name.parts().getFirst()))

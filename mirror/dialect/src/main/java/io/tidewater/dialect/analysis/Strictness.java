@@ -1,12 +1,12 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.shape.Harmless;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.shape.Harmless;
 import io.tidewater.dialect.type.Kind;
 import java.util.List;
 import java.util.stream.IntStream;

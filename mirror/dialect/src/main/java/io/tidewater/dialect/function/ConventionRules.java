@@ -54,6 +54,11 @@ public final class ConventionRules {
         if (Convention.UNKNOWN.equals(conventions.unfollowed().get(Convention.DATE_STYLE))) {
             conventions.dependOn(Convention.DATE_STYLE);
         }
+        checkText(conventions, sql);
+    }
+
+    /** The settings that change how SQL is parsed. */
+    public static void checkText(Conventions conventions, String sql) {
         if (sql.contains("\\")) {
             conventions.dependOn(Convention.CONFORMING_STRINGS);
         }

@@ -87,11 +87,13 @@ public final class SourceOverloads {
             throw PgException.unsupported("choosing among overloads of " + name + " that take a domain");
         }
         List<Overload> overloads = visible.stream().map(this::overload).toList();
-        List<Overload> best = Resolution.best(overloads, types);
-        if (best.size() > 1) {
+        List<Match> best = Resolution.best(overloads, types).stream()
+                .map(overload -> visible.get(overloads.indexOf(overload)))
+                .toList();
+        if (best.size() > 1 && best.stream().anyMatch(SourceOverloads::isOwn)) {
             throw new PgException(SqlState.AMBIGUOUS_FUNCTION, Resolution.describe(name, types) + " is not unique");
         }
-        return Optional.of(visible.get(overloads.indexOf(best.getFirst()))).filter(SourceOverloads::isOwn);
+        return Optional.of(best.getFirst()).filter(SourceOverloads::isOwn);
     }
 
     private static boolean isOwn(Match match) {

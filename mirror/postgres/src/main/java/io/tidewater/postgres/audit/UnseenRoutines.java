@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The part of {@link UnseenDdl} for functions, operators and casts. */
 final class UnseenRoutines {
@@ -58,9 +59,12 @@ final class UnseenRoutines {
         receipts.link()
                 .query(
                         "SELECT * FROM @mirror@.routines() WHERE @mirror@.is_convertible(overloads)",
-                        row -> Map.entry(row.getString(1), List.of(Json.parse(row.getString(2).getBytes(UTF_8), SourceRoutine[].class))))
+                        row -> Map.entry(
+                                row.getString(1),
+                                List.of(Json.parse(row.getString(2).getBytes(UTF_8), SourceRoutine[].class))))
                 .forEach(entry -> now.put(entry.getKey(), entry.getValue()));
-        if (!now.entrySet().stream().allMatch(each -> known.getOrDefault(each.getKey(), List.of()).containsAll(each.getValue()))) {
+        if (!now.entrySet().stream()
+                .allMatch(each -> known.getOrDefault(each.getKey(), List.of()).containsAll(each.getValue()))) {
             // The place stands for the writer, which is not known.
             catalog.learn(new Notice.Learned(SourceRoutine.NEW.of(endOfCommit), SourceRoutine.attributes(now)));
             requests.supersedeRoutinesOf(endOfCommit);
@@ -88,15 +92,19 @@ final class UnseenRoutines {
                         row -> row.getLong(1)));
         Map<Long, SourceFunction> known = Maps.uniqueIndex(SourceFunction.all(catalog.database()), SourceFunction::oid);
         List<Long> stale = Sets.union(now.keySet(), known.keySet()).stream()
-                .filter(oid -> !(known.get(oid) instanceof SourceFunction function
-                        && now.get(oid) instanceof Outline outline
-                        && function.namespace().equals(outline.namespace())
-                        && function.name().equals(outline.name())
-                        && (function.stamp() == outline.stamp() || writers.contains(outline.stamp()))))
+                .filter(oid -> !agree(known.get(oid), now.get(oid), writers))
                 .toList();
         if (!stale.isEmpty()) {
             doubt(stale);
         }
+    }
+
+    private static boolean agree(@Nullable SourceFunction known, @Nullable Outline now, Set<Long> writers) {
+        return known != null
+                && now != null
+                && known.namespace().equals(now.namespace())
+                && known.name().equals(now.name())
+                && (known.stamp() == now.stamp() || writers.contains(now.stamp()));
     }
 
     /** The source's catalog is ahead of the stream, so what it says is only good for making calls wait. */
@@ -107,7 +115,10 @@ final class UnseenRoutines {
                         row -> Json.parse(row.getString(1).getBytes(UTF_8), FunctionChange.class),
                         (Object) Longs.toArray(oids));
         var _ = FunctionChange.apply(
-                changes.stream().map(change -> change.unproven(catalog.database())).toList(), catalog);
+                changes.stream()
+                        .map(change -> change.unproven(catalog.database()))
+                        .toList(),
+                catalog);
         oids.forEach(requests::announceFunction);
     }
 }

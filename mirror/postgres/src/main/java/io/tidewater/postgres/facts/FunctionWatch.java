@@ -22,7 +22,9 @@ final class FunctionWatch {
     /** Each costs a short wait for a lock, and the ticks that prove the mirror's freshness wait meanwhile. */
     private static final int MAX_FAILURES = 10;
 
-    private final Fact versions = new PolledFact(SourceFunction.TOPIC, "SELECT * FROM @mirror@.function_versions()");
+    private final Fact digest = new PolledFact(SourceFunction.TOPIC, "SELECT '', @mirror@.functions_digest()");
+    private final PolledFact versions =
+            new PolledFact(SourceFunction.TOPIC, "SELECT * FROM @mirror@.function_versions()");
     private final Map<String, String> announced;
 
     /** Those that failed go to the back, so that a locked table holds up only the functions that read it. */
@@ -30,6 +32,10 @@ final class FunctionWatch {
 
     private final Set<String> doubted = ConcurrentHashMap.newKeySet();
 
+    /** The versions, and the digest that was read before them. */
+    private Map<String, String> now = Map.of();
+
+    private Attributes digestOfNow = Attributes.NONE;
     private boolean hasBegun;
     private int failures;
 
@@ -46,16 +52,20 @@ final class FunctionWatch {
     /** The first call tries every function, however many are locked. */
     void announceChanges(SourceConnection link) {
         Iterables.consumingIterable(doubted).forEach(due::add);
-        Map<String, String> now = versions.read(link).values();
-        Sets.union(now.keySet(), announced.keySet()).stream()
-                .filter(oid -> !Objects.equals(now.get(oid), announced.get(oid)))
-                .forEach(due::add);
+        Attributes newest = digest.read(link);
+        if (!newest.equals(digestOfNow) && versions.isDue(link)) {
+            digestOfNow = newest;
+            now = versions.read(link).values();
+            Sets.union(now.keySet(), announced.keySet()).stream()
+                    .filter(oid -> !Objects.equals(now.get(oid), announced.get(oid)))
+                    .forEach(due::add);
+        }
         failures = 0;
-        Iterables.partition(List.copyOf(due), IN_ONE_STATEMENT).forEach(oids -> announce(link, oids, now));
+        Iterables.partition(List.copyOf(due), IN_ONE_STATEMENT).forEach(oids -> announce(link, oids));
         hasBegun = true;
     }
 
-    private void announce(SourceConnection link, List<String> oids, Map<String, String> now) {
+    private void announce(SourceConnection link, List<String> oids) {
         if (hasBegun && failures >= MAX_FAILURES) {
             return;
         }
@@ -68,8 +78,8 @@ final class FunctionWatch {
         }
         failures++;
         if (oids.size() > 1) {
-            announce(link, oids.subList(0, oids.size() / 2), now);
-            announce(link, oids.subList(oids.size() / 2, oids.size()), now);
+            announce(link, oids.subList(0, oids.size() / 2));
+            announce(link, oids.subList(oids.size() / 2, oids.size()));
             return;
         }
         String oid = oids.getFirst();

@@ -129,6 +129,12 @@ final class PolledFact implements Fact {
         dueNanos = OptionalLong.empty();
     }
 
+    /** Whether the next read would look afresh. */
+    boolean isDue(SourceConnection link) {
+        long now = link.environment().nanoTime();
+        return now - dueNanos.orElse(now) >= 0;
+    }
+
     @Override
     public String topic() {
         return topic;
@@ -136,8 +142,8 @@ final class PolledFact implements Fact {
 
     @Override
     public Attributes read(SourceConnection link) {
-        long start = link.environment().nanoTime();
-        if (start - dueNanos.orElse(start) >= 0) {
+        if (isDue(link)) {
+            long start = link.environment().nanoTime();
             found = Attributes.of(link.query(query, row -> Map.entry(row.getString(1), row.getString(2))).stream()
                     .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
             dueNanos =

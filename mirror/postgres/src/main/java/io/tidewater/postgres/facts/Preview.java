@@ -59,9 +59,10 @@ public final class Preview {
         each(
                         "SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384 AND NOT relispartition",
                         // Each policy is judged by itself, and not as part of what reads its table.
-"SELECT @mirror@.describe(id)::jsonb #- '{attributes,restricted}' FROM unnest(?::bigint[]::oid[]) id",
+                        "SELECT @mirror@.describe(id)::jsonb #- '{attributes,restricted}' FROM unnest(?::bigint[]::oid[]) id",
                         SourceTable.class)
-                .forEach(table -> tables.add(MirroredTable.create(tables.size() + 1, table, true, Set.of()).schema()));
+                .forEach(table -> tables.add(MirroredTable.create(tables.size() + 1, table, true, Set.of())
+                        .schema()));
         return tables;
     }
 
@@ -74,7 +75,8 @@ public final class Preview {
                         FROM unnest(?::bigint[]::oid[]) id, @mirror@.view_heading(id) heading WHERE heading IS NOT NULL""",
                         View.class)
                 .forEach(view -> views.put(
-                        Long.toString(view.oid), Json.text(new SourceView(0, view.oid, view.heading, view.definition))));
+                        Long.toString(view.oid),
+                        Json.text(new SourceView(0, view.oid, view.heading, view.definition))));
         return Attributes.of(views);
     }
 

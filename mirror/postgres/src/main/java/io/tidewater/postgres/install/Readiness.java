@@ -43,7 +43,8 @@ public final class Readiness {
         return check(config, _ -> {}, _ -> {});
     }
 
-    private static List<String> check(ClusterConfig config, Consumer<SourceConnection> checkExclusions, Consumer<SourceConnection> visitor) {
+    private static List<String> check(
+            ClusterConfig config, Consumer<SourceConnection> checkExclusions, Consumer<SourceConnection> visitor) {
         SourceDatabase database = SourceDatabase.of(config);
         try (SourceConnection link = database.connect()) {
             TestedVersions.require(link, database);

@@ -1,19 +1,19 @@
 package io.tidewater.postgres.schema;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.GeneratedColumn;
+import io.tidewater.table.schema.SourceFunction;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Map;
-import com.google.common.base.Ascii;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import io.tidewater.table.schema.Attributes;
-import io.tidewater.table.schema.SourceFunction;
-import io.tidewater.pgsql.type.DataType;
-import io.tidewater.pgsql.type.PgType;
-import io.tidewater.table.schema.GeneratedColumn;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Judges when the values of a stored generated column that the log lacks may no longer be those of its expression. */
@@ -53,7 +53,8 @@ public final class StoredGenerations {
         Supplier<List<SourceFunction>> now = Suppliers.memoize(() -> SourceFunction.all(catalog.database()));
         for (MirroredTable table : catalog.tables()) {
             Set<Integer> columns = of(table.source()).stream()
-                    .filter(column -> !column.calls().isEmpty() && !reached(column, then.get()).equals(reached(column, now.get())))
+                    .filter(column -> !column.calls().isEmpty()
+                            && !reached(column, then.get()).equals(reached(column, now.get())))
                     .map(GeneratedColumn::id)
                     .collect(Collectors.toSet());
             if (!columns.isEmpty()) {
@@ -68,15 +69,22 @@ public final class StoredGenerations {
         Deque<SourceFunction> next = new ArrayDeque<>(called(column.calls(), "", all));
         while (!next.isEmpty()) {
             SourceFunction function = next.pop();
-            if (reached.put(function.oid(), List.of(function.namespace(), function.name(), function.sql(), function.body())) == null) {
-                function.body().ifPresent(body -> next.addAll(called(
-                        body.definition().calls(), body.quoted() ? body.definition().query().orElse("") : "", all)));
+            if (reached.put(
+                            function.oid(),
+                            List.of(function.namespace(), function.name(), function.sql(), function.body()))
+                    == null) {
+                function.body()
+                        .ifPresent(body -> next.addAll(called(
+                                body.definition().calls(),
+                                body.quoted() ? body.definition().query().orElse("") : "",
+                                all)));
             }
         }
         return reached;
     }
 
-    private static List<SourceFunction> called(List<SourceFunction.Ref> bound, String quoted, List<SourceFunction> all) {
+    private static List<SourceFunction> called(
+            List<SourceFunction.Ref> bound, String quoted, List<SourceFunction> all) {
         String text = Ascii.toLowerCase(quoted).replace("\"\"", "\"");
         return all.stream()
                 .filter(function -> bound.stream().anyMatch(ref -> ref.oid() == function.oid())

@@ -275,6 +275,21 @@ CREATE OR REPLACE FUNCTION @mirror@.function_versions () RETURNS TABLE (id text,
       WHEN 'pg_type'::regclass THEN concat(@mirror@.function_type(object), (
         SELECT concat(bool_or(typnotnull), count(c.oid)) FROM @mirror@.types_under(object) t LEFT JOIN pg_constraint c ON contypid = t.oid)) END)) AS version
     FROM (SELECT DISTINCT catalog, object FROM uses) distinct_uses)
-  SELECT id::text, concat(stamp, ' ', schema, ' ', extension, ' ', versions, ' ', CASE WHEN extension IS NULL THEN hashtext(@mirror@.function_exposure(id)) END)
+  SELECT id::text, concat(stamp, ' ', schema, ' ', extension, ' ', versions, ' ', CASE WHEN extension IS NULL AND @mirror@.excludes_anything()
+    THEN (SELECT hashtext(@mirror@.function_exposure(id)) FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = id AND lanname = 'sql') END)
   FROM own LEFT JOIN (SELECT id, sum(version) AS versions FROM uses JOIN objects USING (catalog, object) GROUP BY id) used USING (id)
+$$;
+
+-- Changes whenever those values may have, at a fraction of their cost. What is excluded is kept in functions too.
+CREATE OR REPLACE FUNCTION @mirror@.functions_digest () RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT concat(count(*), ' ', sum(xmin::text::bigint), ' ', CASE WHEN @mirror@.excludes_anything() THEN (SELECT sum(version) FROM @mirror@.versions()) END)
+  FROM (
+    SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_namespace UNION ALL SELECT xmin FROM pg_enum
+    UNION ALL SELECT xmin FROM pg_extension UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
+    UNION ALL SELECT xmin FROM pg_constraint WHERE contypid >= 16384
+    UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND NOT pg_is_other_temp_schema(typnamespace)
+    UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND attrelid = ANY (ARRAY(
+      SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_class'::regclass
+      UNION SELECT typrelid FROM pg_type WHERE oid >= 16384 AND typtype = 'c' AND oid IN (
+        SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_type'::regclass)))) rows
 $$;

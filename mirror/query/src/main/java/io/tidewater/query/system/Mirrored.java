@@ -59,7 +59,8 @@ public record Mirrored(TableSchema schema, boolean feed) {
                                                 column.id(),
                                                 column.name(),
                                                 SqlType.parse(column.type()),
-null, List.of(),
+                                                null,
+                                                List.of(),
                                                 false,
                                                 Relation.Computed.Standing.NAMING)))
                 .toList();
@@ -73,7 +74,8 @@ null, List.of(),
                                 column.id(),
                                 column.name(),
                                 SqlType.parse(column.type()),
-                                column.expression().orElse(null), column.calls(),
+                                column.expression().orElse(null),
+                                column.calls(),
                                 column.stored().isPresent(),
                                 standing(column)))
                         .toList();

@@ -33,7 +33,8 @@ final class MirroredFunctions {
     }
 
     /** @param inBody gives the session's catalog as a function's body sees it, under another search path */
-    FunctionCatalog seenOn(SearchPath path, SourceAccess access, Function<SearchPath, Catalog> inBody, Supplier<Catalog> ofWriters) {
+    FunctionCatalog seenOn(
+            SearchPath path, SourceAccess access, Function<SearchPath, Catalog> inBody, Supplier<Catalog> ofWriters) {
         return new FunctionCatalog() {
             @Override
             public List<SourceFunction> named(String name) {

@@ -196,7 +196,10 @@ public final class RelationNamespace {
         @Override
         public Optional<FunctionCatalog> sourceFunctions() {
             return Optional.of(namespace.functions.seenOn(
-path, rights.access(), inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants), () -> namespace.catalog(database, SearchPath.EMPTY)));
+                    path,
+                    rights.access(),
+                    inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants),
+                    () -> namespace.catalog(database, SearchPath.EMPTY)));
         }
 
         @Override

@@ -48,7 +48,8 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         return rights.access()
                 .function(function)
                 .map(known -> actor(known.owner()))
-                .or(() -> Optional.<Actor>of(UNKNOWN_OWNER).filter(_ -> rights.grants().owner() && !rights.access().exists()))
+                .or(() -> Optional.<Actor>of(UNKNOWN_OWNER)
+                        .filter(_ -> rights.grants().owner() && !rights.access().exists()))
                 .orElseThrow(() -> Denials.unknown("the owner of a function"));
     }
 

@@ -33,12 +33,14 @@ public final class Unserved {
 
     private Unserved(SourcePreview source) {
         this.source = source;
-        Map<String, String> views = new HashMap<>(source.database().topic(SourceView.TOPIC).values());
+        Map<String, String> views =
+                new HashMap<>(source.database().topic(SourceView.TOPIC).values());
         for (int i = 0; i < source.policies().size(); i++) {
             SourceView view = asView(source.policies().get(i), i);
             views.put(Long.toString(view.oid()), Json.text(view));
         }
-        namespace = new RelationNamespace(source.tables(), source.database().withTopic(SourceView.TOPIC, Attributes.of(views)));
+        namespace = new RelationNamespace(
+                source.tables(), source.database().withTopic(SourceView.TOPIC, Attributes.of(views)));
         catalog = namespace.catalog("", USUAL_PATH);
     }
 
@@ -46,7 +48,8 @@ public final class Unserved {
     public static List<String> in(SourcePreview source) {
         var all = new Unserved(source);
         List<String> lines = new ArrayList<>();
-        List.of(all.views(), all.functions(), all.policies()).forEach(some -> some.stream().sorted().forEach(lines::add));
+        List.of(all.views(), all.functions(), all.policies())
+                .forEach(some -> some.stream().sorted().forEach(lines::add));
         return lines;
     }
 
@@ -65,10 +68,13 @@ public final class Unserved {
             function.extension()
                     .ifPresentOrElse(
                             extension -> ofExtensions.merge(extension, 1, Integer::sum),
-                            () -> refusal(() -> Translator.checkCall(function, Conventions.usual(ZoneOffset.UTC), catalog))
-                                    .ifPresent(reason -> lines.add("function %s: %s".formatted(signature(function), reason))));
+                            () -> refusal(() ->
+                                            Translator.checkCall(function, Conventions.usual(ZoneOffset.UTC), catalog))
+                                    .ifPresent(reason ->
+                                            lines.add("function %s: %s".formatted(signature(function), reason))));
         }
-        ofExtensions.forEach((extension, count) -> lines.add("functions of the extension %s: all %d".formatted(extension, count)));
+        ofExtensions.forEach(
+                (extension, count) -> lines.add("functions of the extension %s: all %d".formatted(extension, count)));
         return lines;
     }
 
@@ -77,23 +83,37 @@ public final class Unserved {
         for (int i = 0; i < source.policies().size(); i++) {
             SourcePreview.Policy policy = source.policies().get(i);
             TableSchema table = namespace.views().table(policy.table()).orElseThrow();
-            (policy.condition().isEmpty() ? Optional.of("a lock kept it from being checked") : reading(POLICIES, "p" + i))
+            (policy.condition().isEmpty()
+                            ? Optional.of("a lock kept it from being checked")
+                            : reading(POLICIES, "p" + i))
                     .ifPresent(reason -> lines.add("policy %s on %s: %s"
-                            .formatted(Quoting.identifierIfNeeded(policy.name()), name(table.namespace(), table.name()), reason)));
+                            .formatted(
+                                    Quoting.identifierIfNeeded(policy.name()),
+                                    name(table.namespace(), table.name()),
+                                    reason)));
         }
         return lines;
     }
 
     private static SourceView asView(SourcePreview.Policy policy, int number) {
         var heading = new SourceView.Heading(
-                POLICIES, "p" + number, List.of(new SourceView.Output("passes", "boolean", -1)), false, false, false, true);
+                POLICIES,
+                "p" + number,
+                List.of(new SourceView.Output("passes", "boolean", -1)),
+                false,
+                false,
+                false,
+                true);
         return new SourceView(0, -1L - number, heading, policy.condition().map(condition -> {
             SourceView.Input table = condition.inputs().stream()
                     .filter(input -> input.oid() == policy.table())
                     .findFirst()
                     .orElseThrow();
             return new SourceView.Definition(
-                    condition.query().map(test -> "SELECT true FROM %s WHERE %s".formatted(name(table.namespace(), table.name()), test)),
+                    condition
+                            .query()
+                            .map(test -> "SELECT true FROM %s WHERE %s"
+                                    .formatted(name(table.namespace(), table.name()), test)),
                     condition.omission(),
                     condition.inputs(),
                     condition.calls(),
@@ -114,7 +134,8 @@ public final class Unserved {
             return Optional.empty();
         } catch (PgException e) {
             return Optional.of(String.valueOf(e.getMessage()).replaceFirst("^\\w+ \".*?\" cannot be \\w+ here: ", ""))
-                    .filter(_ -> e.state() == SqlState.FEATURE_NOT_SUPPORTED || e.state().code().startsWith("54"));
+                    .filter(_ -> e.state() == SqlState.FEATURE_NOT_SUPPORTED
+                            || e.state().code().startsWith("54"));
         }
     }
 

@@ -1,9 +1,9 @@
 package io.tidewater.table.schema;
 
-import java.util.Objects;
 import io.tidewater.base.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -15,7 +15,13 @@ import java.util.Optional;
  * @param calls the source's own functions in it
  * @param stored the type in which the source keeps its values; empty if it computes them as they are read, or the mirror never does
  */
-public record GeneratedColumn(int id, String name, String type, Optional<String> expression, List<SourceFunction.Ref> calls, Optional<Stored> stored) {
+public record GeneratedColumn(
+        int id,
+        String name,
+        String type,
+        Optional<String> expression,
+        List<SourceFunction.Ref> calls,
+        Optional<Stored> stored) {
     public GeneratedColumn {
         calls = Objects.requireNonNullElse(calls, List.of());
     }

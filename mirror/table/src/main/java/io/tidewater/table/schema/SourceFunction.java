@@ -54,7 +54,12 @@ public record SourceFunction(
     }
 
     /** @param name empty if it has none */
-    public record Parameter(String name, Type type) {}
+    public record Parameter(String name, Type type) {
+        public Parameter {
+            requireNonNull(name);
+            requireNonNull(type.name());
+        }
+    }
 
     /**
      * @param name as {@link ColumnType#sourceName}. In place of a domain stands its base.

@@ -52,8 +52,14 @@ class FunctionsIT {
             Corpus.execute(source, statement);
         }
         checked = TestCluster.execute(new ProcessBuilder(
-                        TestCluster.ROOT.resolve("tidewater").toString(), "postgres", "check", postgres.url("postgres"),
-                        "--set", "source.exclude_columns=orgs.secret", "--set", "source.exclude_tables=vault"))
+                        TestCluster.ROOT.resolve("tidewater").toString(),
+                        "postgres",
+                        "check",
+                        postgres.url("postgres"),
+                        "--set",
+                        "source.exclude_columns=orgs.secret",
+                        "--set",
+                        "source.exclude_tables=vault"))
                 .succeeded()
                 .out();
         assertThat(rows(source, "SELECT count(*) FROM pg_event_trigger")).containsExactly("0");
@@ -121,12 +127,17 @@ class FunctionsIT {
 
     @Test
     void aFunctionThatIsCalledLikeAColumnIsNotSaidToBeMissing() {
-        assertThat(failure(live, "SELECT t.caption FROM trips t")).startsWith("0A000").contains("caption(t)");
+        assertThat(failure(live, "SELECT t.caption FROM trips t"))
+                .startsWith("0A000")
+                .contains("caption(t)");
     }
 
     @Test
     void checkListsJustWhatIsRefused() {
-        assertThat(checked.substring(checked.indexOf("will be refused")).lines().skip(1).map(line -> line.replaceFirst("  - (.*?): .*", "$1")))
+        assertThat(checked.substring(checked.indexOf("will be refused"))
+                        .lines()
+                        .skip(1)
+                        .map(line -> line.replaceFirst("  - (.*?): .*", "$1")))
                 .containsExactly(
                         "view public.asking",
                         "view public.cataloguing",
@@ -148,7 +159,10 @@ class FunctionsIT {
                         "function public.zoned(timestamp with time zone)",
                         "functions of the extension fuzzystrmatch",
                         "policy by_search on public.memos");
-        assertThat(checked).contains("public.writes(): it runs DELETE", "on public.memos: function \"searches\" cannot be called here");
+        assertThat(checked)
+                .contains(
+                        "public.writes(): it runs DELETE",
+                        "on public.memos: function \"searches\" cannot be called here");
     }
 
     @Test
@@ -306,17 +320,23 @@ class FunctionsIT {
                 CREATE FUNCTION all_notes() RETURNS bigint SECURITY DEFINER RETURN note_count();
                 CREATE FUNCTION reserved() RETURNS int RETURN 1; REVOKE EXECUTE ON FUNCTION reserved FROM PUBLIC;
                 CREATE VIEW counting AS SELECT note_count(); CREATE VIEW peeking AS SELECT member_count(); CREATE VIEW lending AS SELECT reserved();
-                GRANT SELECT ON notes, counting, peeking, lending TO viewer""".formatted(new UUID(0, 1), new UUID(0, 2)));
+                CREATE FUNCTION all_members() RETURNS bigint SECURITY DEFINER RETURN member_count();
+                CREATE TABLE tasks AS TABLE notes; ALTER TABLE tasks ENABLE ROW LEVEL SECURITY; CREATE POLICY mine ON tasks USING (org IN (SELECT my_orgs()));
+                GRANT SELECT ON tasks, notes, counting, peeking, lending TO viewer""".formatted(new UUID(0, 1), new UUID(0, 2)));
         cluster.awaitPostgres();
         try (Connection theirs = DriverManager.getConnection(
                         "jdbc:postgresql://127.0.0.1:%d/postgres?user=viewer".formatted(postgres.port()));
                 Connection ours = user("viewer", "--as-source")) {
+            assertThat(rows(ours, "EXPLAIN ANALYZE SELECT all_members()")).noneMatch(line -> line.contains("Rows:"));
+            assertThat(rows(ours, "EXPLAIN SELECT count(*) FROM tasks"))
+                    .anyMatch(line -> line.contains("org = members.org"));
             for (int who : List.of(1, 2, 3, 1)) {
                 String claims = "SET request.jwt.claims = '{\"sub\": \"%s\"}'".formatted(new UUID(0, who));
                 update(theirs, claims);
                 update(ours, claims);
                 for (String query : List.of(
                         "SELECT org, count(*) FROM notes GROUP BY 1 ORDER BY 1",
+                        "SELECT org, count(*) FROM tasks GROUP BY 1 ORDER BY 1",
                         "SELECT whose(), note_count(), all_notes(), * FROM counting",
                         "SELECT * FROM my_orgs() o WHERE 1 / (o - 2 + %d) < 2 ORDER BY 1".formatted(who == 2 ? 1 : 0),
                         "SELECT member_count()",

@@ -461,7 +461,8 @@ class RareFormsIT {
                     "SET event_triggers = off; %s; RESET event_triggers; INSERT INTO marks VALUES (%d, 'a', 'b')"
                             .formatted(steps.get(id).getValue(), id));
             awaitRow("SELECT id FROM quiet.marks WHERE id = " + id);
-            String query = "SELECT %s FROM marks WHERE id = 0".formatted(steps.get(id).getKey());
+            String query =
+                    "SELECT %s FROM marks WHERE id = 0".formatted(steps.get(id).getKey());
             if (query.contains("||")) {
                 assertRefused(query);
                 continue;
@@ -470,7 +471,9 @@ class RareFormsIT {
             Eventually.until(query, () -> {
                 SQLException failure = catchThrowableOfType(
                         SQLException.class, () -> assertThat(rows(live, query)).isEqualTo(expected));
-                assertThat(failure == null || failure.getSQLState().equals("55000")).as("%s", failure).isTrue();
+                assertThat(failure == null || failure.getSQLState().equals("55000"))
+                        .as("%s", failure)
+                        .isTrue();
                 return failure == null;
             });
         }
