@@ -43,10 +43,11 @@
 
   <properties>
     <test.forks>1</test.forks>
-    <!-- scripts/test runs the tests of mirror/postgres beside those of the other modules. -->
+    <!-- scripts/test runs these three tiers side by side. -->
     <maven.test.skip>false</maven.test.skip>
     <test.skip.modules>${maven.test.skip}</test.skip.modules>
     <test.skip.postgres>${maven.test.skip}</test.skip.postgres>
+    <test.skip.cluster>${maven.test.skip}</test.skip.cluster>
     <!-- A hung test fails by name after its limit, even if it ignores interrupts. Its JVM has a limit too, for hangs outside tests. -->
     <test.limit>5m</test.limit>
     <test.cluster.limit>10m</test.cluster.limit>

@@ -29,6 +29,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <skip>${test.skip.cluster}</skip>
           <forkCount>${test.clusters}</forkCount>
           <!-- Short tests come last in this order, so the forks end together. -->
           <runOrder>reversealphabetical</runOrder>
