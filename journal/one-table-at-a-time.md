@@ -30,7 +30,7 @@ Single runs, on a 32-core machine with a load average of 50 to 75, through the S
 | First update of 4M rows without a key | About 10 s for each million | Under 5 s | Closed, then right |
 | Drop of a partition of 40M rows | 11 s for 10M | Under 5 s | Closed, then right |
 
-In the first, 3.6 s passed from the resume to the hold.
+A third run of the first, at a load average of 133, gave 7 s. In the best, 3.6 s passed from the resume to the hold, so holding a large table at once, without that resume, is the next gain.
 
 ## Refusing a table
 
