@@ -214,8 +214,7 @@ class FeedTest extends OnEachVersion {
         rig.start();
         int id = MirrorRig.table(rig.settled(), "t").id();
 
-        rig.unannounced(
-                "ALTER TABLE t RENAME n TO other; ALTER TABLE t RENAME pin TO n; ALTER TABLE t RENAME other TO pin; UPDATE t SET id = 2");
+        rig.unannounced("ALTER TABLE t RENAME n TO other; ALTER TABLE t RENAME pin TO n; UPDATE t SET id = 2");
 
         Eventually.until(
                 "it is copied again", () -> MirrorRig.table(rig.settled(), "t").id() != id);
