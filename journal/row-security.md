@@ -48,3 +48,12 @@ The load fell from run to run, so these show no more than that the three are clo
 - **Counts.** `EXPLAIN`'s estimates and skipped rows follow the query's conditions on hidden rows, and so does the choice of an index or a lane.
 
 We feared that DuckDB would compute a function for every row of a hash join's smaller side, through a dictionary. With version 1.5.6 and our optimizers it does not, and a test watches that.
+
+## What 500 seeds found
+
+24,000 queries, each with scans that narrow each other and with scans that do not, gave three differences and no leak. In two, PostgreSQL answered with no rows where the
+mirror denied a column: its planner had dropped a subquery beside a table that shows the role nothing. In the third, DuckDB handed a join's bounds to a table below a `LIMIT`.
+It does that only for tables of its own, which the test had and the mirror has not. The same queries are right on a cluster, and the test's scans now hide their columns behind a call.
+
+The portal with a membership table and `is_member(customer_id)`, a `SECURITY DEFINER` function, in place of the three tenant policies, was answered rightly too. At 300,000 rows it
+took 20.7 and 15.8 ms a query, against 23.7 and 19.4 for the plain policies just before, on the same loaded machine.
