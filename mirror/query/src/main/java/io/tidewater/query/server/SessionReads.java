@@ -200,7 +200,7 @@ final class SessionReads {
         SessionSettings settings = client.settings();
         Duration staleness = settings.getDuration(MAX_STALENESS);
         return new ReadOptions(
-                new Position(Math.max(lastPosition, 0)),
+                new Position(Math.max(lastPosition, settings.getLong(MIN_POSITION))),
                 staleness.isZero() ? null : staleness,
                 settings.getBoolean(WHEN_CUT_OFF),
                 this::checkWanted,
