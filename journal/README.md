@@ -7,15 +7,16 @@ release that they name, so later work may have overtaken them. The [manual](../R
 
 | part | decisions |
 |---|---|
-| Stored data | [Our own Parquet codecs](parquet-codecs.md), [the version log](version-log.md), [paging the feed](feed-pages.md), [indexes](indexes.md) |
+| Stored data | [Our own Parquet codecs](parquet-codecs.md), [the version log](version-log.md), [paging the feed](feed-pages.md), [indexes](indexes.md), [a feed that outlasts copies](feed-history.md) |
 | Capture and apply | [Batches and takeover](capture-batches.md), [adopting change files](apply-and-compaction.md), [purging](purging.md), [finding a key's row](key-lookup.md), [draining a backlog](draining-a-backlog.md) |
-| Reading one position | [The head check](head-check.md), [one request for each read](pins.md), [none at all](agreement.md), [one failed machine](one-machine-fails.md), [pending rows and masks](pending-rows.md), [staleness without clocks](max-staleness.md), [Iceberg's metadata](iceberg-catalog.md) |
-| Running queries | [The wire protocol](wire-protocol.md), [translating SQL](query-translation.md), [generated queries](generated-queries.md), [collations](collations.md), [views](views.md), [DuckDB's rewrites](engine-rewrites.md), [feeding DuckDB](duckdb-bridge.md), [splits](splits.md), [reading by column](reading-by-column.md), [what a query costs](query-cost.md), [small answers](small-answers.md), [many analysts](many-analysts.md), [reusing answers](result-cache.md), [maintaining recurring queries](maintained-queries.md), [what a session inherits](session-defaults.md), [runaway queries](sharing-a-node.md), [a worker for heavy ones](heavy-worker.md), [shapes at the peak](shapes-at-the-peak.md), [a second dashboard](a-second-dashboard.md) |
-| PostgreSQL | [Reading a slot fast](postgres-slot.md), [following the peak](postgres-peak.md), [what is installed](postgres-installation.md), [DDL and failovers](postgres-copy-and-ddl.md), [copies, large values and the audit](postgres-copies.md) |
+| Reading one position | [The head check](head-check.md), [one request for each read](pins.md), [none at all](agreement.md), [one failed machine](one-machine-fails.md), [pending rows and masks](pending-rows.md), [staleness without clocks](max-staleness.md), [Iceberg's metadata](iceberg-catalog.md), [its types](iceberg-types.md) |
+| Running queries | [The wire protocol](wire-protocol.md), [translating SQL](query-translation.md), [generated queries](generated-queries.md), [collations](collations.md), [views](views.md), [DuckDB's rewrites](engine-rewrites.md), [feeding DuckDB](duckdb-bridge.md), [splits](splits.md), [reading by column](reading-by-column.md), [what a query costs](query-cost.md), [small answers](small-answers.md), [many analysts](many-analysts.md), [reusing answers](result-cache.md), [maintaining recurring queries](maintained-queries.md), [what a session inherits](session-defaults.md), [runaway queries](sharing-a-node.md), [a worker for heavy ones](heavy-worker.md), [shapes at the peak](shapes-at-the-peak.md), [a second dashboard](a-second-dashboard.md), [one router](router.md), [exact sums of floats](exact-float-sums.md), [time zones](time-zones.md), [the catalog's facts](catalog-facts.md), [the source's functions](functions.md) |
+| Access | [Roles and privileges](source-access.md), [row security](row-security.md), [exclusions that fail closed](allow-list.md), [limits and a record](limits-and-record.md) |
+| PostgreSQL | [Reading a slot fast](postgres-slot.md), [following the peak](postgres-peak.md), [what is installed](postgres-installation.md), [DDL and failovers](postgres-copy-and-ddl.md), [copies, large values and the audit](postgres-copies.md), [one table at a time](one-table-at-a-time.md), [unexplained files](unexplained-files.md), [positions after a restore](skipped-positions.md), [columns that name objects](naming-columns.md) |
 | Consensus | [Old and empty disks](old-and-empty-disks.md), [two processes of one name](replaced-voters.md), [changing the leader](changing-leaders.md), [quorum reads](quorum-reads.md), [snapshots and held log](snapshots-and-held-log.md), [names that survive a power cut](durable-names.md) |
 | Built-in source | [The commit path](source-commit-path.md), [admitting by memory](admitting-by-memory.md), [three nodes of eight cores](source-on-eight-cores.md), [at full size](source-at-full-size.md), [large transactions](source-large-transactions.md), [counting pending rows](pending-bound.md) |
 | Built-in store | [Bytes bypass the group](store-bytes.md), [scaling it](store-scaling.md) |
 | The whole under load | [The baseline](baseline.md), [holding the peak](holding-the-peak.md), [more analysts](scale-out.md), [a billion rows](billion-rows.md), [a lived-in history](lived-in-history.md), [twenty billion rows](full-size.md), [ten nodes on two cores](two-cores.md), [the figures of 0.2.0](figures-of-0.2.0.md) |
 | Settings | [Switches that are off by default](switches.md) |
-| Checking the promises | [The simulation](simulation.md), [chaos](chaos.md), [an independent check](final-check.md), [the list of promises](promises.md), [its checks since 0.3.0](promise-checks.md), [the limits that stay](limits.md) |
+| Checking the promises | [The simulation](simulation.md), [chaos](chaos.md), [an independent check](final-check.md), [the list of promises](promises.md), [its checks since 0.3.0](promise-checks.md), [the limits that stay](limits.md), [tiers of tests](test-tiers.md) |
 | Bugs | [One file for each](bugs): how it showed, its cause, the fix, its test and its cost. [Those mended along with the features of 0.4.0](bugs/fixed-after-0.3.0.md) share one. |

@@ -354,8 +354,9 @@ final class MirrorRig implements AutoCloseable {
         Eventually.until("the mirror has settled", () -> {
             report();
             tick();
-            long position = PostgresCaptureNode.positionOf(end, config, store);
+            // In this order, since a skip in between would put any snapshot past the position.
             Snapshot snapshot = published();
+            long position = PostgresCaptureNode.positionOf(end, config, store);
             settled.set(snapshot);
             return snapshot.position().value() > position
                     && snapshot.tables().stream().allMatch(table -> isReadable(snapshot, table));
