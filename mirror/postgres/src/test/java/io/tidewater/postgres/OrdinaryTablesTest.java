@@ -49,10 +49,13 @@ class OrdinaryTablesTest extends OnEachVersion {
         Map<String, String> changes = Map.of(
                 "parent", "CREATE TABLE aside.child () INHERITS (#); INSERT INTO aside.child VALUES (2)",
                 "altered", "CREATE TABLE aside.other () INHERITS (#); INSERT INTO aside.other VALUES (2)",
+                "rewritten", "CREATE TABLE aside.third () INHERITS (#); INSERT INTO aside.third VALUES (2)",
                 "packed", "ALTER TABLE # SET ACCESS METHOD columnar",
                 "spread", "INSERT INTO lists.pg_dist_partition VALUES ('#')",
                 "readings", "INSERT INTO lists.hypertable VALUES ('public', '#')",
                 "adopted", "ALTER EXTENSION citus ADD TABLE #");
+        Map<String, String> laterDdl =
+                Map.of("altered", "ALTER TABLE altered ADD n int", "rewritten", "ALTER TABLE rewritten ALTER id TYPE bigint");
         rig.set("source.audit_interval", "1h");
         rig.set("source.tables", "public.*");
         rig.sql(STAND_INS, "CREATE SCHEMA aside; CREATE TABLE marks (id int PRIMARY KEY)");
@@ -64,14 +67,14 @@ class OrdinaryTablesTest extends OnEachVersion {
         rig.settled();
 
         changes.forEach((name, change) -> {
-            boolean isAlteredLater = name.equals("altered");
+            boolean isAlteredLater = laterDdl.containsKey(name);
             if (isAlteredLater) {
                 rig.stopCaptureButKeepItsDisk();
             }
             rig.unannounced(change.replace("#", name) + "; INSERT INTO marks SELECT count(*) FROM marks");
             long end = rig.endOfLog();
             if (isAlteredLater) {
-                rig.sql("ALTER TABLE altered ADD n int");
+                rig.sql(laterDdl.get(name));
                 rig.startCapture();
             }
             rig.caughtUp();
@@ -83,6 +86,34 @@ class OrdinaryTablesTest extends OnEachVersion {
                     .doesNotContain(name);
         });
         assertThat(rig.contents()).containsOnlyKeys("marks");
+    }
+
+    @Test
+    void maintenanceDoesNotMakeAnAnnouncedObstacleLookUnseen() {
+        List<String> changes = List.of(
+                "ALTER TABLE bag SET UNLOGGED",
+                "TRUNCATE emptied",
+                "ALTER TABLE emptied SET UNLOGGED",
+                "TRUNCATE emptied",
+                "ALTER TABLE packed SET ACCESS METHOD columnar",
+                "ALTER TABLE leaf SET UNLOGGED",
+                "CREATE UNLOGGED TABLE added PARTITION OF grown DEFAULT",
+                "VACUUM FULL packed, leaf, added");
+        rig.set("source.audit_interval", "1h");
+        rig.sql(STAND_INS, """
+                CREATE TABLE marks (id int PRIMARY KEY); CREATE TABLE bag AS SELECT 1 AS id;
+                CREATE TABLE emptied (id int PRIMARY KEY); CREATE TABLE packed (id int PRIMARY KEY);
+                CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF parted DEFAULT;
+                CREATE TABLE grown (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF grown FOR VALUES IN (1)""");
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql("INSERT INTO marks VALUES (1)", "INSERT INTO marks VALUES (2)");
+        changes.forEach(rig::sql);
+        rig.startCapture();
+
+        assertThat(rig.contents()).containsOnlyKeys("marks");
+        assertThat(rig.report().gauge("audit_repairs_total")).hasValue(0);
     }
 
     @Test

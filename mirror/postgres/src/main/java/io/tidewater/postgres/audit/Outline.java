@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  *
  * @param key the primary key, even if the mirror cannot use it
  * @param obstacle why it cannot be mirrored now
- * @param obstacleWriters the transactions that made it or its partitions other than ordinary tables
+ * @param irregularities what makes it or its partitions other than ordinary tables
  * @param attached whether it is a partition now
  * @param detaching whether one of its partitions is being detached concurrently
  * @param columnWriters by number, the transactions that last wrote a column and gave it its stamp, for dropped ones too
@@ -41,7 +41,7 @@ record Outline(
         List<Integer> key,
         Map<Long, Long> files,
         Optional<String> obstacle,
-        Set<Long> obstacleWriters,
+        List<Irregularity> irregularities,
         boolean attached,
         boolean detaching,
         Map<Integer, List<Long>> columnWriters,
@@ -49,7 +49,16 @@ record Outline(
         Map<Integer, Column> columns,
         Map<Long, String> spellings,
         Optional<Long> namesake) {
+    /** Among the parts that DDL wrote, how the table is stored. See {@code emit} in {@code log.sql}. */
+    private static final List<Long> STORAGE = List.of(0L);
+
     record Column(String name, long type, int typmod, long stamp) {}
+
+    /**
+     * @param writer the transaction that made the relation so, or a later one
+     * @param inStorage whether that wrote its row of {@code pg_class}, as each truncation and {@code VACUUM FULL} does again
+     */
+    record Irregularity(long relation, long writer, boolean inStorage) {}
 
     /** By oid, those of these tables that still exist. */
     static Map<Long, Outline> of(SourceConnection link, List<SourceTable> tables) {
@@ -105,7 +114,10 @@ record Outline(
      */
     Optional<String> unexplainedDamage(
             SourceTable known, Set<Long> awaited, Supplier<Set<Long>> writers, BiPredicate<Long, List<Long>> wrote) {
-        if (!obstacleWriters.isEmpty() && !writers.get().containsAll(obstacleWriters)) {
+        if (irregularities.stream()
+                .filter(it -> it.relation() == known.oid() || known.leaves().contains(it.relation()))
+                .filter(it -> !writers.get().contains(it.writer()))
+                .anyMatch(it -> !(it.inStorage() && wrote.test(it.relation(), STORAGE)))) {
             return Optional.of("where its rows are");
         }
         List<Long> numbers = Stream.concat(

@@ -54,7 +54,9 @@ BEGIN
     ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT value::bigint FROM json_each_text(message #> '{table,ties,toasts}')
       UNION ALL SELECT unnest(ARRAY[(message ->> 'file')::bigint, reltoastrelid::bigint]) FROM pg_class
       WHERE message ->> 'kind' = 'rewriting' AND oid = (message ->> 'oid')::oid),
-    ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT attnum FROM pg_attribute
+    -- Column 0 stands for how the table is stored.
+    ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT 0 WHERE message ->> 'kind' = 'rewriting'
+      UNION ALL SELECT attnum FROM pg_attribute
       WHERE attrelid = (message ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
   FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL;
 END $$;

@@ -44,7 +44,8 @@ BEGIN RETURN (
     'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable), '{}'),
     'files', @mirror@.files(ARRAY(SELECT @mirror@.leaves(root))),
     'obstacle', obstacle,
-    'obstacle_writers', ARRAY(SELECT writer::text::bigint FROM @mirror@.irregular_tables()
+    'irregularities', ARRAY(SELECT json_build_object('relation', relation::bigint, 'writer', writer::text::bigint, 'in_storage', writer = c.xmin)
+      FROM @mirror@.irregular_tables() JOIN pg_class c ON c.oid = relation
       WHERE obstacle IS NOT NULL AND relation = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
     'attached', relispartition,
     'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhparent = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
