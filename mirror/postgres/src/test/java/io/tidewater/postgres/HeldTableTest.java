@@ -164,6 +164,41 @@ class HeldTableTest {
         rig.assertMirrored();
     }
 
+    /** A comparison cannot begin while a transaction writes, so only the first one can find the difference. */
+    @Test
+    void aComparisonGoesOnPastATableThatIsHeldMeanwhile() throws SQLException {
+        rig.set("source.audit_interval", "1h");
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unpublished("INSERT INTO moods VALUES (4, 'sad')");
+        rig.sql("VACUUM FULL t1, moods");
+        String beginning =
+                "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query ~ '^CREATE_REPLICATION_SLOT \\S+_verify'";
+        try (Connection writer = rig.connect()) {
+            writer.createStatement().execute("BEGIN; SELECT pg_current_xact_id()");
+            reads = rig.holdReadsOfRows();
+            rig.startCapture();
+            Eventually.until("the comparison waits", () -> {
+                rig.tick();
+                return !rig.query(beginning).isEmpty();
+            });
+            rig.sql("DROP TABLE t0");
+            rig.awaitProblem("Holding public.t");
+            writer.createStatement().execute("COMMIT");
+            Eventually.until("it has begun", () -> rig.query(beginning).isEmpty());
+            writer.createStatement().execute("BEGIN; SELECT pg_current_xact_id()");
+
+            reads.complete(null);
+
+            Eventually.until(
+                    "it finds the difference",
+                    () -> rig.report().gauge("audit_repairs_total").orElse(0) == 1);
+        }
+        rig.assertMirrored();
+    }
+
     /** Returns the table's id. */
     private int hold(String table, String slow) {
         int id = MirrorRig.table(start(), table).id();

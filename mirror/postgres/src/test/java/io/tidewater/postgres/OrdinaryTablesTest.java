@@ -54,8 +54,8 @@ class OrdinaryTablesTest extends OnEachVersion {
                 "spread", "INSERT INTO lists.pg_dist_partition VALUES ('#')",
                 "readings", "INSERT INTO lists.hypertable VALUES ('public', '#')",
                 "adopted", "ALTER EXTENSION citus ADD TABLE #");
-        Map<String, String> laterDdl =
-                Map.of("altered", "ALTER TABLE altered ADD n int", "rewritten", "ALTER TABLE rewritten ALTER id TYPE bigint");
+        Map<String, String> laterDdl = Map.of(
+                "altered", "ALTER TABLE altered ADD n int", "rewritten", "ALTER TABLE rewritten ALTER id TYPE bigint");
         rig.set("source.audit_interval", "1h");
         rig.set("source.tables", "public.*");
         rig.sql(STAND_INS, "CREATE SCHEMA aside; CREATE TABLE marks (id int PRIMARY KEY)");

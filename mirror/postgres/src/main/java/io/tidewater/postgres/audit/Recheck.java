@@ -10,6 +10,7 @@ import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Gap;
@@ -147,7 +148,7 @@ final class Recheck implements AutoCloseable {
         return verdicts;
     }
 
-    /** Empty if DDL has come in between. */
+    /** Empty if DDL has come in between, or a hold. */
     private static Optional<Verdict> compare(
             MirroredTable table, SourceDigests source, ExactReader reader, Snapshot snapshot) {
         TableSchema schema = Gap.trusting(table.schema());
@@ -161,6 +162,11 @@ final class Recheck implements AutoCloseable {
             }
             return Optional.of(new Verdict(table, same, source.files(table.source())));
         } catch (TableChanged _) {
+            return Optional.empty();
+        } catch (ReadException e) {
+            if (e.reason() != ReadException.Reason.INCOMPLETE) {
+                throw e;
+            }
             return Optional.empty();
         }
     }
