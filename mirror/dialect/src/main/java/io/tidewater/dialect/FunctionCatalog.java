@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.schema.SourceFunction;
@@ -31,6 +32,12 @@ public interface FunctionCatalog {
 
     /** What the names in a function's body are looked up in while it runs as an actor. */
     Catalog within(SourceFunction function, Actor caller);
+
+    /** What the names in a policy are looked up in. Its functions and views are the newest, as the policy itself is. */
+    Catalog ofPolicies();
+
+    /** An enum that some column has or some function declares, for the source's own texts to name. */
+    Optional<SqlType> enumeration(String schema, String name);
 
     /** What the functions of a stored generated column are looked up in, for any reader. */
     Catalog ofWriters();

@@ -190,7 +190,8 @@ public final class Analysis {
     }
 
     /**
-     * A type of the source database is known by the columns that have it, and so only to those who may read one.
+     * A type of the source database is known by the columns that have it, and so only to those who may read one. The source's
+     * own texts may name any enum.
      *
      * @param written whether the name is the user's, and so follows the search path
      */
@@ -202,7 +203,9 @@ public final class Analysis {
                 .filter(type -> type.identity() instanceof UserType user
                         && user.typeName().equals(name.name())
                         && schema.equals(Optional.of(user.schema())))
-                .findFirst();
+                .findFirst()
+                .or(() -> schema.filter(_ -> views.isInside() || bodies.isInside())
+                        .flatMap(found -> catalog.sourceFunctions().flatMap(all -> all.enumeration(found, name.name()))));
     }
 
     /** Analyzes a part that constants before it have or have not ruled out. */

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSecurity;
 import io.tidewater.dialect.plan.Aggregate;
@@ -48,7 +50,10 @@ final class PolicyAnalyzer {
         open.push(new Open(table, analysis.readers.call()));
         try {
             Plan rows = stored.plan();
-            for (Expr condition : conditions(table, security.get(), ComputedColumns.inline(analysis, table, stored))) {
+            List<NamedValue> columns = ComputedColumns.inline(analysis, table, stored);
+            Catalog newest =
+                    analysis.catalog.sourceFunctions().map(FunctionCatalog::ofPolicies).orElse(analysis.catalog);
+            for (Expr condition : analysis.under(newest, () -> conditions(table, security.get(), columns))) {
                 rows = condition.equals(Core.TRUE) ? rows : Barrier.around(rows, Core.conjuncts(condition));
             }
             return new Input(rows, stored.names(), stored.order(), stored.sequence());

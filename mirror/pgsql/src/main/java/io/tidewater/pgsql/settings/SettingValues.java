@@ -9,14 +9,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The spellings of booleans and durations in settings. */
-final class SettingValues {
+public final class SettingValues {
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{1,9})?)\\s*([a-z]*)\\s*");
     private static final ImmutableMap<String, Long> MILLIS_BY_UNIT =
             ImmutableMap.of("d", 86_400_000L, "h", 3_600_000L, "min", 60_000L, "s", 1_000L, "ms", 1L);
 
     private SettingValues() {}
 
-    static boolean parseBoolean(String text) {
+    public static boolean parseBoolean(String text) {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "on", "true", "t", "yes", "y", "1" -> true;
             case "off", "false", "f", "no", "n", "0" -> false;

@@ -1,8 +1,15 @@
 package io.tidewater.query.system;
 
+import io.tidewater.pgsql.settings.SettingValues;
+import io.tidewater.dialect.type.SqlType;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
+import io.tidewater.pgsql.type.UserType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.Definitions;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.Multimaps;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.FunctionCatalog;
@@ -24,26 +31,62 @@ import java.util.function.Supplier;
 final class MirroredFunctions {
     private final Attributes database;
     private final MirroredViews views;
-    private final Supplier<ImmutableListMultimap<String, SourceFunction>> byName;
+    private final Definitions own;
+    private final Supplier<Map<QualifiedName, SqlType>> enums;
 
-    MirroredFunctions(Attributes database, MirroredViews views) {
+    /**
+     * Where a session's catalog stands in a statement.
+     *
+     * @param appliesPolicies the setting {@code row_security}
+     * @param decidesAccess within a policy or a {@code SECURITY DEFINER} function, where the newest definitions hold
+     */
+    record Place(SearchPath path, boolean appliesPolicies, boolean decidesAccess) {}
+
+    MirroredFunctions(List<TableSchema> tables, Attributes database, MirroredViews views) {
         this.database = database;
         this.views = views;
-        byName = Suppliers.memoize(() -> Multimaps.index(SourceFunction.all(database), SourceFunction::name));
+        own = new Definitions(database);
+        enums = Suppliers.memoize(() -> findEnums(tables));
     }
 
-    /** @param inBody gives the session's catalog as a function's body sees it, under another search path */
-    FunctionCatalog seenOn(
-            SearchPath path, SourceAccess access, Function<SearchPath, Catalog> inBody, Supplier<Catalog> ofWriters) {
+    /** @param at gives the session's catalog at another place */
+    FunctionCatalog seenFrom(Place place, Rights rights, Function<Place, Catalog> at, Supplier<Catalog> ofWriters) {
+        SearchPath path = place.path();
+        SourceAccess access = rights.access();
+        Definitions newest = access.definitions();
         return new FunctionCatalog() {
             @Override
             public List<SourceFunction> named(String name) {
-                return byName.get().get(name);
+                return place.decidesAccess() && !newest.functions(name).isEmpty()
+                        ? newest.functions(name)
+                        : own.functions(name).stream().map(this::inForce).toList();
             }
 
             @Override
             public Optional<SourceFunction> find(long oid) {
-                return SourceFunction.find(database, oid);
+                return place.decidesAccess()
+                        ? newest.function(oid).or(() -> own.function(oid))
+                        : own.function(oid).map(this::inForce);
+            }
+
+            /** A function that lends its owner's rights is itself a rule of access. */
+            private SourceFunction inForce(SourceFunction function) {
+                return lendsRights(function) ? newest.function(function.oid()).orElse(function) : function;
+            }
+
+            private boolean lendsRights(SourceFunction function) {
+                return !rights.grants().owner()
+                        && function.sql().filter(SourceFunction.Sql::definer).isPresent();
+            }
+
+            @Override
+            public Optional<SqlType> enumeration(String schema, String name) {
+                return Optional.ofNullable(enums.get().get(new QualifiedName(schema, name)));
+            }
+
+            @Override
+            public Catalog ofPolicies() {
+                return at.apply(new Place(path, place.appliesPolicies(), true));
             }
 
             @Override
@@ -86,12 +129,37 @@ final class MirroredFunctions {
                                 .map(RoleRights::searcher)
                                 .orElseThrow(() -> Denials.unknown("the owner of a function"))
                         : path.role();
-                String own = function.sql().orElseThrow().settings().get("search_path");
-                return inBody.apply(
-                        own == null
+                Map<String, String> settings = function.sql().orElseThrow().settings();
+                String ownPath = settings.get("search_path");
+                String rowSecurity = settings.get("row_security");
+                return at.apply(new Place(
+                        ownPath == null
                                 ? new SearchPath(path.named(), role)
-                                : SearchPath.parse(own, role, SourceIdentifiers.rulesOf(SourceServer.of(database))));
+                                : SearchPath.parse(ownPath, role, SourceIdentifiers.rulesOf(SourceServer.of(database))),
+                        rowSecurity == null ? place.appliesPolicies() : SettingValues.parseBoolean(rowSecurity),
+                        place.decidesAccess() || lendsRights(function)));
             }
         };
+    }
+
+    /** A column's labels come first, since they may be newer than a function's. */
+    private Map<QualifiedName, SqlType> findEnums(List<TableSchema> tables) {
+        Stream<SqlType> ofColumns =
+                tables.stream().flatMap(table -> table.columns().stream()).map(column -> SqlType.of(column.type()));
+        Stream<SqlType> declared = own.functions().stream()
+                .flatMap(function -> function.sql().stream()
+                        .flatMap(sql -> Stream.concat(
+                                Stream.of(sql.result()),
+                                function.signature().parameters().stream().map(SourceFunction.Parameter::type))))
+                .map(SourceFunction.Type::name)
+                .filter(name -> name.startsWith("enum("))
+                .map(SqlType::parse);
+        Map<QualifiedName, SqlType> found = new HashMap<>();
+        Stream.concat(ofColumns, declared).map(SqlType::scalar).forEach(type -> {
+            if (type.identity() instanceof UserType user && user.isEnum()) {
+                found.putIfAbsent(new QualifiedName(user.schema(), user.typeName()), type);
+            }
+        });
+        return found;
     }
 }

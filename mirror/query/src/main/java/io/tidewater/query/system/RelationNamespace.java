@@ -1,5 +1,7 @@
 package io.tidewater.query.system;
 
+import io.tidewater.table.schema.SourceView;
+import java.util.function.UnaryOperator;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
@@ -67,6 +69,7 @@ public final class RelationNamespace {
             SearchPath path,
             Rights rights,
             boolean appliesPolicies,
+            boolean decidesAccess,
             boolean checksGrants)
             implements Catalog {
         @Override
@@ -154,7 +157,16 @@ public final class RelationNamespace {
                     .anyMatch(it -> SystemSchema.INSTANCE.lacks(new QualifiedName(it, name)))) {
                 throw PgException.unsupported("the catalog " + name);
             }
-            return found.flatMap(it -> namespace.find(new QualifiedName(it, name)));
+            return found.flatMap(it -> namespace.find(new QualifiedName(it, name), this::inForce));
+        }
+
+        private SourceView inForce(SourceView view) {
+            return rights.access()
+                    .definitions()
+                    .view(view.oid())
+                    .filter(_ -> decidesAccess || !rights.grants().owner())
+                    .map(newest -> decidesAccess ? view.definedAs(newest) : view.guardedAs(newest))
+                    .orElse(view);
         }
 
         @Override
@@ -195,10 +207,10 @@ public final class RelationNamespace {
 
         @Override
         public Optional<FunctionCatalog> sourceFunctions() {
-            return Optional.of(namespace.functions.seenOn(
-                    path,
-                    rights.access(),
-                    inner -> new View(namespace, database, inner, rights, appliesPolicies, checksGrants),
+            return Optional.of(namespace.functions.seenFrom(
+                    new MirroredFunctions.Place(path, appliesPolicies, decidesAccess),
+                    rights,
+                    inner -> new View(namespace, database, inner.path(), rights, inner.appliesPolicies(), inner.decidesAccess(), checksGrants),
                     () -> namespace.catalog(database, SearchPath.EMPTY)));
         }
 
@@ -243,7 +255,7 @@ public final class RelationNamespace {
         this.tables = tables;
         this.database = database;
         views = new MirroredViews(tables, database);
-        functions = new MirroredFunctions(database, views);
+        functions = new MirroredFunctions(tables, database, views);
         types = Suppliers.memoize(() -> new TypeRows(
                         database, tables, List.copyOf(views.all()), new Domains(database, tables, views.all()))
                 .names());
@@ -303,12 +315,12 @@ public final class RelationNamespace {
      * @param appliesPolicies the setting {@code row_security}
      */
     public Catalog catalog(String databaseName, SearchPath path, Rights rights, boolean appliesPolicies) {
-        return new View(this, databaseName, path, rights.withoutGrants(), appliesPolicies, false);
+        return new View(this, databaseName, path, rights.withoutGrants(), appliesPolicies, false, false);
     }
 
     /** One that checks the {@link #rule} of each relation before anything is learned of that. */
     public Catalog guardedCatalog(String databaseName, SearchPath path, Rights rights, boolean appliesPolicies) {
-        return new View(this, databaseName, path, rights, appliesPolicies, true);
+        return new View(this, databaseName, path, rights, appliesPolicies, false, true);
     }
 
     /** Gives the error for rights that do not cover the table, feed or view of this name. */
@@ -377,12 +389,12 @@ public final class RelationNamespace {
         return schema.equals(SystemSchema.PG_CATALOG) || path.named().contains(schema);
     }
 
-    private Optional<Relation> find(QualifiedName name) {
+    private Optional<Relation> find(QualifiedName name, UnaryOperator<SourceView> inForce) {
         Mirrored table = mirrored.get(name);
         if (table != null) {
             return Optional.of(table.relation());
         }
-        Optional<Relation> view = views.find(name).map(views::relation);
+        Optional<Relation> view = views.find(name).map(inForce).map(views::relation);
         if (view.isPresent()) {
             return view;
         }

@@ -23,7 +23,7 @@ public final class SourceAccess {
     public static final String TOPIC = "access";
 
     /** That of a source without roles, or of one that capture has not looked at yet. */
-    public static final SourceAccess NONE = new SourceAccess(Attributes.NONE);
+    public static final SourceAccess NONE = new SourceAccess(Attributes.NONE, Definitions.NONE);
 
     /** The kinds of entry. An entry's name is its kind's prefix and an oid. */
     public enum Kind {
@@ -64,6 +64,7 @@ public final class SourceAccess {
     public record Settings(Map<String, String> values) {}
 
     private final Attributes entries;
+    private final Definitions definitions;
     private final Supplier<SourceAccess> rolesAlone;
     private final Supplier<Map<Long, Role>> roles;
     private final Supplier<Map<String, Role>> rolesByName;
@@ -71,11 +72,12 @@ public final class SourceAccess {
     private final Map<Long, Optional<RelationAccess>> relations = new ConcurrentHashMap<>();
     private final Map<Long, RoleRights> rights = new ConcurrentHashMap<>();
 
-    private SourceAccess(Attributes entries) {
+    private SourceAccess(Attributes entries, Definitions definitions) {
         this.entries = entries;
+        this.definitions = definitions;
         rolesAlone = Suppliers.memoize(() -> new SourceAccess(Attributes.of(Maps.filterKeys(
                 entries.values(),
-                name -> !name.startsWith(Kind.RELATION.prefix) && !name.startsWith(Kind.FUNCTION.prefix)))));
+                name -> !name.startsWith(Kind.RELATION.prefix) && !name.startsWith(Kind.FUNCTION.prefix))), Definitions.NONE));
         roles = Suppliers.memoize(() -> all(Kind.ROLE, Role.class));
         rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(roles(), Role::name));
         schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));
@@ -88,7 +90,13 @@ public final class SourceAccess {
     /** The record in these attributes, which is this very object unless it has changed. */
     public SourceAccess updated(Attributes database) {
         Attributes now = database.topic(TOPIC);
-        return now.equals(entries) ? this : new SourceAccess(now);
+        Definitions defined = now.values().isEmpty() ? Definitions.NONE : new Definitions(database);
+        return now.equals(entries) && defined.equals(definitions) ? this : new SourceAccess(now, defined);
+    }
+
+    /** The functions and views that were published with it. Those that decide who reads what hold at every position too. */
+    public Definitions definitions() {
+        return definitions;
     }
 
     public boolean exists() {

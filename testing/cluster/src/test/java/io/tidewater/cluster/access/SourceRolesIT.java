@@ -251,6 +251,75 @@ class SourceRolesIT {
     }
 
     @Test
+    void aStricterFunctionOrViewOptionReachesPausedAppliedAndOldSnapshots() throws SQLException {
+        change("""
+                CREATE ROLE late LOGIN; CREATE SCHEMA lax; GRANT USAGE ON SCHEMA lax TO late;
+                CREATE FUNCTION lax.bound() RETURNS int LANGUAGE sql AS 'SELECT 3';
+                CREATE FUNCTION lax.shown(n int) RETURNS bool LANGUAGE sql AS 'SELECT n <= lax.bound()';
+                CREATE TABLE lax.numbers AS SELECT generate_series(1, 3) n; CREATE VIEW lax.allowed AS TABLE lax.numbers;
+                CREATE TABLE lax.by_function AS TABLE lax.numbers; CREATE POLICY p ON lax.by_function USING (lax.shown(n));
+                CREATE TABLE lax.by_view AS TABLE lax.numbers; CREATE POLICY p ON lax.by_view USING (n IN (TABLE lax.allowed));
+                CREATE TABLE lax.by_new AS TABLE lax.numbers; CREATE POLICY p ON lax.by_new USING (true);
+                ALTER TABLE lax.by_function ENABLE ROW LEVEL SECURITY; ALTER TABLE lax.by_view ENABLE ROW LEVEL SECURITY;
+                ALTER TABLE lax.by_new ENABLE ROW LEVEL SECURITY;
+                CREATE VIEW lax.as_owner AS SELECT id FROM tickets WHERE id <= 3;
+                CREATE FUNCTION lax.lent() RETURNS SETOF int SECURITY DEFINER LANGUAGE sql AS 'TABLE lax.as_owner';
+                CREATE FUNCTION lax.checked() RETURNS SETOF int SECURITY DEFINER LANGUAGE sql AS 'SELECT id FROM tickets WHERE lax.shown(id)';
+                GRANT SELECT ON ALL TABLES IN SCHEMA lax TO late; ALTER ROLE late SET app.tenant = 't1'""");
+        List<String> guarded = List.of("by_function", "by_view", "by_new", "as_owner", "lent()", "checked()");
+        var user = new User("late", "--as-source");
+        cluster.run("pause apply").succeeded();
+        try (Connection applied = user.connect("applied");
+                Connection block = user.connect("live")) {
+            update(block, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            for (Connection each : List.of(applied, block)) {
+                guarded.forEach(name -> assertThat(outcome(each, "SELECT count(*) FROM lax." + name))
+                        .as(name)
+                        .isEqualTo("[3]"));
+            }
+
+            update(admin, """
+                    CREATE OR REPLACE FUNCTION lax.bound() RETURNS int LANGUAGE sql AS 'SELECT 1';
+                    CREATE OR REPLACE VIEW lax.allowed AS SELECT n FROM lax.numbers WHERE n = 1;
+                    CREATE FUNCTION lax.is_first(int) RETURNS bool RETURN $1 = 1; ALTER POLICY p ON lax.by_new USING (lax.is_first(n));
+                    ALTER VIEW lax.as_owner SET (security_invoker); ALTER FUNCTION lax.lent SECURITY INVOKER""");
+
+            Eventually.until(
+                    "the new rules hold",
+                    () -> outcome(applied, "TABLE lax.by_function").equals("[1]"));
+            for (Connection each : List.of(applied, block)) {
+                Eventually.until(
+                        "each shows one row",
+                        () -> guarded.stream()
+                                .allMatch(name -> outcome(each, "SELECT count(*) FROM lax." + name)
+                                        .equals("[1]")));
+                assertThat(outcome(each, "SELECT lax.bound()")).as("a call that guards nothing").isEqualTo("[3]");
+            }
+        } finally {
+            cluster.run("resume apply").succeeded();
+        }
+    }
+
+    @Test
+    void helpersOfPoliciesMayNameAnyEnumAndTurnRowSecurityOff() throws SQLException {
+        change("""
+                CREATE ROLE ranked LOGIN; CREATE SCHEMA e; GRANT USAGE ON SCHEMA e TO ranked;
+                CREATE TYPE e.rank AS ENUM ('low', 'high'); CREATE TYPE e.action AS ENUM ('read', 'write');
+                CREATE TABLE e.ranks AS VALUES (1, 'low'::e.rank), (2, 'high'); ALTER TABLE e.ranks ENABLE ROW LEVEL SECURITY;
+                CREATE FUNCTION e.has(n int, wanted e.rank = 'high') RETURNS bool LANGUAGE sql SECURITY DEFINER SET row_security = off
+                  AS 'SELECT EXISTS (SELECT FROM e.ranks WHERE column1 = n AND column2 >= wanted)';
+                CREATE FUNCTION e.may(e.action) RETURNS bool LANGUAGE sql AS $$ SELECT $1 = 'read' AND 'low'::e.rank < 'high' $$;
+                CREATE FUNCTION e.unfiltered() RETURNS bigint LANGUAGE sql SET row_security = off AS 'SELECT count(*) FROM e.ranks';
+                CREATE TABLE e.t AS SELECT generate_series(1, 3) n; ALTER TABLE e.t ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY p ON e.t USING (e.may('read') AND e.has(n)); GRANT SELECT ON e.t, e.ranks TO ranked""");
+        try (Connection mirror = new User("ranked", "--as-source").connect("live")) {
+            assertThat(outcome(mirror, "TABLE e.t")).isEqualTo("[2]");
+            assertThat(outcome(mirror, "SELECT e.has(1), e.has(1, 'low')")).isEqualTo("[f|t]");
+            assertThat(outcome(mirror, "SELECT e.unfiltered()")).isEqualTo(DENIED);
+        }
+    }
+
+    @Test
     void aStricterPolicyEndsACursorAndAnUnrelatedChangeDoesNot() throws SQLException, InterruptedException {
         change("""
                 CREATE ROLE pager LOGIN; CREATE TABLE pages (id int PRIMARY KEY); INSERT INTO pages SELECT generate_series(1, 1000);
