@@ -65,24 +65,22 @@ final class MaintainedAnswers {
         hits = context.metrics().counter("maintained_answers");
     }
 
-    /** Fills {@code tidewater.shapes}. A statement may hold anybody's values, so only the owner sees its text. */
+    /**
+     * Fills {@code tidewater.shapes}. A statement may hold anybody's values, and a shape's size tells how many rows of all
+     * tenants meet its conditions, so only the owner sees those.
+     */
     void list(Client viewer, SystemRows out) {
+        boolean isOwner = viewer.user().equals(ClusterConfig.OWNER);
         for (KeptShape.Report shape : shapes.reports()) {
             out.add()
                     .with("id", shape.id())
                     .with("database", shape.database())
-                    .with(
-                            "query",
-                            viewer.user().equals(ClusterConfig.OWNER)
-                                    ? shape.sql().strip()
-                                    : null)
+                    .with("query", isOwner ? shape.sql().strip() : null)
                     .with("state", shape.state())
-                    .with(
-                            "reason",
-                            viewer.user().equals(ClusterConfig.OWNER) ? Strings.emptyToNull(shape.reason()) : null)
+                    .with("reason", isOwner ? Strings.emptyToNull(shape.reason()) : null)
                     .with("hits", shape.hits())
                     .with("misses", shape.misses())
-                    .with("bytes", shape.bytes())
+                    .with("bytes", isOwner ? shape.bytes() : null)
                     .with("upkeep_seconds", shape.upkeep().toNanos() / 1e9)
                     .with("scan_seconds", shape.plainRun().toNanos() / 1e9);
         }

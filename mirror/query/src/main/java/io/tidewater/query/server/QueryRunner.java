@@ -152,7 +152,7 @@ final class QueryRunner implements AutoCloseable {
     /** Fixes the position of a transaction that is one read. */
     void fixSnapshot(PreparedQuery query) {
         if (!query.readsOnlyNodeState()) {
-            var _ = reads.read(Function.identity(), _ -> {}, false);
+            reads.pin();
         }
     }
 

@@ -61,7 +61,7 @@ final class QuerySession implements Session {
 
     @Override
     public Statement prepare(String sql, List<PgType> declaredTypes) {
-        return SettingCalls.prepare(sql, declaredTypes, client.settings(), runner::settleDefaults)
+        return SettingCalls.prepare(sql, declaredTypes, client.settings(), runner::settleDefaults, reads::pin)
                 .orElseGet(() -> prepareCommand(sql, declaredTypes));
     }
 

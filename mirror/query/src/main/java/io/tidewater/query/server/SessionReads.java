@@ -90,6 +90,13 @@ final class SessionReads {
         return pinned != null;
     }
 
+    /** Fixes the position of a transaction that is one read, unless it has one. */
+    void pin() {
+        if (repeatable && pinned == null) {
+            var _ = read(Function.identity(), _ -> {}, false);
+        }
+    }
+
     /** The position of the last read, or nothing before the first. */
     String lastPosition() {
         return lastPosition < 0 ? "" : Long.toString(lastPosition);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@code SELECT} of nothing but calls of {@code set_config} and {@code current_setting} on literals and parameters, as a pool
- * sends before each tenant's query. It needs no translation and no read. Any other form is left to the translator, which gives the same answers.
+ * sends before each tenant's query. It needs no translation, and a read only to fix the position of a block. Any other form is left to the translator, which gives the same answers.
  */
 final class SettingCalls implements Statement {
     private static final Set<PgType> TEXTS = Set.of(PgType.TEXT, PgType.VARCHAR);
@@ -42,20 +42,25 @@ final class SettingCalls implements Statement {
 
     private final SessionSettings settings;
     private final Runnable settleDefaults;
+    private final Runnable fixPosition;
     private final List<Item> items;
     private final List<PgType> parameterTypes;
 
     private SettingCalls(
-            SessionSettings settings, Runnable settleDefaults, List<Item> items, List<PgType> parameterTypes) {
+            SessionSettings settings, Runnable settleDefaults, Runnable fixPosition, List<Item> items, List<PgType> parameterTypes) {
         this.settings = settings;
         this.settleDefaults = settleDefaults;
+        this.fixPosition = fixPosition;
         this.items = items;
         this.parameterTypes = parameterTypes;
     }
 
-    /** @param settleDefaults makes sure that the settings have the source's defaults */
+    /**
+     * @param settleDefaults makes sure that the settings have the source's defaults
+     * @param fixPosition runs after the calls, since they may say what the position must include
+     */
     static Optional<Statement> prepare(
-            String sql, List<PgType> declaredTypes, SessionSettings settings, Runnable settleDefaults) {
+            String sql, List<PgType> declaredTypes, SessionSettings settings, Runnable settleDefaults, Runnable fixPosition) {
         var start = new Lexer(sql);
         if (!start.next().isKeyword("select")) {
             return Optional.empty();
@@ -67,7 +72,7 @@ final class SettingCalls implements Statement {
         var parser = new Parser(TokenCursor.of(sql), new ArrayList<>(declaredTypes));
         return parser.items()
                 .filter(_ -> !parser.types.contains(PgType.UNKNOWN))
-                .map(items -> new SettingCalls(settings, settleDefaults, items, List.copyOf(parser.types)));
+                .map(items -> new SettingCalls(settings, settleDefaults, fixPosition, items, List.copyOf(parser.types)));
     }
 
     @Override
@@ -93,6 +98,7 @@ final class SettingCalls implements Statement {
                         }
                     });
         }
+        fixPosition.run();
         return Result.Rows.ofText(List.of(row));
     }
 

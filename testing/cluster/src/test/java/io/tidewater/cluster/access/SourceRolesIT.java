@@ -1,5 +1,6 @@
 package io.tidewater.cluster.access;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -436,6 +437,32 @@ class SourceRolesIT {
             assertThat(user.loadFromCatalog(table)).as(table).isEqualTo(403);
         }
         assertThat(cluster.run("user grant bulk staff").err()).contains("grant tables there");
+    }
+
+    @Test
+    void theSizeOfAShapeTellsNoTenantOfTheOthersRows() throws SQLException {
+        change("CREATE ROLE prober LOGIN");
+        try (Connection mirror = new User("prober", "--as-source").connect("live")) {
+            var run = new AtomicInteger();
+            Eventually.until("the query has a shape", () -> {
+                outcome(mirror, "SET app.tenant = 'other%d'".formatted(run.incrementAndGet()));
+                outcome(mirror, "SELECT id % 7, count(*) FROM tickets GROUP BY 1");
+                return outcome(mirror, "SELECT count(*) > 0 FROM tidewater.shapes").equals("[t]");
+            });
+            assertThat(outcome(mirror, "SELECT count(bytes) FROM tidewater.shapes")).isEqualTo("[0]");
+        }
+    }
+
+    @Test
+    void aPoolsSetConfigFixesThePositionOfARepeatableReadBlock() throws SQLException {
+        change("CREATE TABLE arrivals (id int PRIMARY KEY)");
+        try (Connection mirror = cluster.mirror("live")) {
+            update(mirror, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(outcome(mirror, "SELECT set_config('app.tenant', 't1', true)")).isEqualTo("[t1]");
+            change("INSERT INTO arrivals VALUES (1)");
+
+            assertThat(outcome(mirror, "TABLE arrivals")).isEqualTo("[]");
+        }
     }
 
     @Test
