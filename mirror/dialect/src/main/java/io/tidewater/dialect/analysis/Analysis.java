@@ -205,7 +205,8 @@ public final class Analysis {
                         && schema.equals(Optional.of(user.schema())))
                 .findFirst()
                 .or(() -> schema.filter(_ -> views.isInside() || bodies.isInside())
-                        .flatMap(found -> catalog.sourceFunctions().flatMap(all -> all.enumeration(found, name.name()))));
+                        .flatMap(found ->
+                                catalog.sourceFunctions().flatMap(all -> all.enumeration(found, name.name()))));
     }
 
     /** Analyzes a part that constants before it have or have not ruled out. */

@@ -19,8 +19,9 @@ import java.util.regex.Pattern;
 /** Enters the bodies of the source's functions: under their own names, search paths and roles. */
 final class FunctionBodies {
     /** The settings that a function may set: the search path, {@code row_security}, and those that change no answer. */
-    private static final Pattern FOLLOWED = Pattern.compile("search_path|row_security|enable_.*|jit(_.*)?|.*_cost|.*_mem|.*_timeout"
-            + "|.*_collapse_limit|(max|min)_parallel_.*|log_.*|plan_cache_mode|client_min_messages|effective_.*");
+    private static final Pattern FOLLOWED = Pattern.compile(
+            "search_path|row_security|enable_.*|jit(_.*)?|.*_cost|.*_mem|.*_timeout"
+                    + "|.*_collapse_limit|(max|min)_parallel_.*|log_.*|plan_cache_mode|client_min_messages|effective_.*");
 
     private record Open(long function, Actor caller) {}
 

@@ -1,7 +1,7 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSecurity;
 import io.tidewater.dialect.plan.Aggregate;
@@ -51,8 +51,10 @@ final class PolicyAnalyzer {
         try {
             Plan rows = stored.plan();
             List<NamedValue> columns = ComputedColumns.inline(analysis, table, stored);
-            Catalog newest =
-                    analysis.catalog.sourceFunctions().map(FunctionCatalog::ofPolicies).orElse(analysis.catalog);
+            Catalog newest = analysis.catalog
+                    .sourceFunctions()
+                    .map(FunctionCatalog::ofPolicies)
+                    .orElse(analysis.catalog);
             for (Expr condition : analysis.under(newest, () -> conditions(table, security.get(), columns))) {
                 rows = condition.equals(Core.TRUE) ? rows : Barrier.around(rows, Core.conjuncts(condition));
             }

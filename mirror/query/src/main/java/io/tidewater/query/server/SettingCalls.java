@@ -47,7 +47,11 @@ final class SettingCalls implements Statement {
     private final List<PgType> parameterTypes;
 
     private SettingCalls(
-            SessionSettings settings, Runnable settleDefaults, Runnable fixPosition, List<Item> items, List<PgType> parameterTypes) {
+            SessionSettings settings,
+            Runnable settleDefaults,
+            Runnable fixPosition,
+            List<Item> items,
+            List<PgType> parameterTypes) {
         this.settings = settings;
         this.settleDefaults = settleDefaults;
         this.fixPosition = fixPosition;
@@ -60,7 +64,11 @@ final class SettingCalls implements Statement {
      * @param fixPosition runs after the calls, since they may say what the position must include
      */
     static Optional<Statement> prepare(
-            String sql, List<PgType> declaredTypes, SessionSettings settings, Runnable settleDefaults, Runnable fixPosition) {
+            String sql,
+            List<PgType> declaredTypes,
+            SessionSettings settings,
+            Runnable settleDefaults,
+            Runnable fixPosition) {
         var start = new Lexer(sql);
         if (!start.next().isKeyword("select")) {
             return Optional.empty();
@@ -72,7 +80,8 @@ final class SettingCalls implements Statement {
         var parser = new Parser(TokenCursor.of(sql), new ArrayList<>(declaredTypes));
         return parser.items()
                 .filter(_ -> !parser.types.contains(PgType.UNKNOWN))
-                .map(items -> new SettingCalls(settings, settleDefaults, fixPosition, items, List.copyOf(parser.types)));
+                .map(items ->
+                        new SettingCalls(settings, settleDefaults, fixPosition, items, List.copyOf(parser.types)));
     }
 
     @Override

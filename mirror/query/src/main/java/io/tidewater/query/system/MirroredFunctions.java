@@ -1,31 +1,31 @@
 package io.tidewater.query.system;
 
-import io.tidewater.pgsql.settings.SettingValues;
-import io.tidewater.dialect.type.SqlType;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
-import io.tidewater.pgsql.type.UserType;
-import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.access.Rights;
-import io.tidewater.table.access.Definitions;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.settings.SettingValues;
+import io.tidewater.pgsql.type.UserType;
+import io.tidewater.table.access.Definitions;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceServer;
+import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The source's own functions, for as long as no schema changes. */
 final class MirroredFunctions {

@@ -1,7 +1,5 @@
 package io.tidewater.query.system;
 
-import io.tidewater.table.schema.SourceView;
-import java.util.function.UnaryOperator;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
@@ -28,6 +26,7 @@ import io.tidewater.table.schema.FormerLabels;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceServer;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -210,7 +210,14 @@ public final class RelationNamespace {
             return Optional.of(namespace.functions.seenFrom(
                     new MirroredFunctions.Place(path, appliesPolicies, decidesAccess),
                     rights,
-                    inner -> new View(namespace, database, inner.path(), rights, inner.appliesPolicies(), inner.decidesAccess(), checksGrants),
+                    inner -> new View(
+                            namespace,
+                            database,
+                            inner.path(),
+                            rights,
+                            inner.appliesPolicies(),
+                            inner.decidesAccess(),
+                            checksGrants),
                     () -> namespace.catalog(database, SearchPath.EMPTY)));
         }
 

@@ -75,9 +75,11 @@ public final class SourceAccess {
     private SourceAccess(Attributes entries, Definitions definitions) {
         this.entries = entries;
         this.definitions = definitions;
-        rolesAlone = Suppliers.memoize(() -> new SourceAccess(Attributes.of(Maps.filterKeys(
-                entries.values(),
-                name -> !name.startsWith(Kind.RELATION.prefix) && !name.startsWith(Kind.FUNCTION.prefix))), Definitions.NONE));
+        rolesAlone = Suppliers.memoize(() -> new SourceAccess(
+                Attributes.of(Maps.filterKeys(
+                        entries.values(),
+                        name -> !name.startsWith(Kind.RELATION.prefix) && !name.startsWith(Kind.FUNCTION.prefix))),
+                Definitions.NONE));
         roles = Suppliers.memoize(() -> all(Kind.ROLE, Role.class));
         rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(roles(), Role::name));
         schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));

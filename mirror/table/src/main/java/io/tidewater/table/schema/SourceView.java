@@ -75,8 +75,7 @@ public record SourceView(int id, long oid, Heading heading, Optional<Definition>
 
     /** This one, with whichever of {@code security_invoker} and {@code security_barrier} a later version has gained. */
     public SourceView guardedAs(SourceView later) {
-        return with(
-                heading.invoker || later.heading.invoker, heading.barrier || later.heading.barrier, definition);
+        return with(heading.invoker || later.heading.invoker, heading.barrier || later.heading.barrier, definition);
     }
 
     /** This one with a later version's query and options. It has no query if the columns have changed. */
@@ -88,7 +87,18 @@ public record SourceView(int id, long oid, Heading heading, Optional<Definition>
     }
 
     private SourceView with(boolean invoker, boolean barrier, Optional<Definition> query) {
-        return new SourceView(id, oid, new Heading(heading.namespace, heading.name, heading.columns, invoker, barrier, heading.columnPrivileges, heading.permitted), query);
+        return new SourceView(
+                id,
+                oid,
+                new Heading(
+                        heading.namespace,
+                        heading.name,
+                        heading.columns,
+                        invoker,
+                        barrier,
+                        heading.columnPrivileges,
+                        heading.permitted),
+                query);
     }
 
     public static List<SourceView> all(Attributes database) {

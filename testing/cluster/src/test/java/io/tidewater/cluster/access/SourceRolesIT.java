@@ -1,6 +1,5 @@
 package io.tidewater.cluster.access;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -294,7 +294,9 @@ class SourceRolesIT {
                         () -> guarded.stream()
                                 .allMatch(name -> outcome(each, "SELECT count(*) FROM lax." + name)
                                         .equals("[1]")));
-                assertThat(outcome(each, "SELECT lax.bound()")).as("a call that guards nothing").isEqualTo("[3]");
+                assertThat(outcome(each, "SELECT lax.bound()"))
+                        .as("a call that guards nothing")
+                        .isEqualTo("[3]");
             }
         } finally {
             cluster.run("resume apply").succeeded();
@@ -447,9 +449,11 @@ class SourceRolesIT {
             Eventually.until("the query has a shape", () -> {
                 outcome(mirror, "SET app.tenant = 'other%d'".formatted(run.incrementAndGet()));
                 outcome(mirror, "SELECT id % 7, count(*) FROM tickets GROUP BY 1");
-                return outcome(mirror, "SELECT count(*) > 0 FROM tidewater.shapes").equals("[t]");
+                return outcome(mirror, "SELECT count(*) > 0 FROM tidewater.shapes")
+                        .equals("[t]");
             });
-            assertThat(outcome(mirror, "SELECT count(bytes) FROM tidewater.shapes")).isEqualTo("[0]");
+            assertThat(outcome(mirror, "SELECT count(bytes) FROM tidewater.shapes"))
+                    .isEqualTo("[0]");
         }
     }
 
@@ -458,7 +462,8 @@ class SourceRolesIT {
         change("CREATE TABLE arrivals (id int PRIMARY KEY)");
         try (Connection mirror = cluster.mirror("live")) {
             update(mirror, "BEGIN ISOLATION LEVEL REPEATABLE READ");
-            assertThat(outcome(mirror, "SELECT set_config('app.tenant', 't1', true)")).isEqualTo("[t1]");
+            assertThat(outcome(mirror, "SELECT set_config('app.tenant', 't1', true)"))
+                    .isEqualTo("[t1]");
             change("INSERT INTO arrivals VALUES (1)");
 
             assertThat(outcome(mirror, "TABLE arrivals")).isEqualTo("[]");
