@@ -68,10 +68,10 @@ restrictive policies and views. It compared answers with those of PostgreSQL 15 
 | About 3,900 queries on those schemas, an eighth of them built to fail on just the hidden rows | No leak and no wrong row. Helpers with an enum as a default or an argument were refused, and so was `SET row_security = off`. Both are mended. |
 | 65 further forms of policy, in 1,265 queries | 60 agreed. Refused: `has_table_privilege`, `current_database`, `inet_client_addr`, `jsonpath`, and a helper that sets `TimeZone`. |
 | 1,675 panel queries while rows changed tenants, 567 of them maintained; indexes; `COPY`; the catalog | All agreed. By reading, `bytes` in `tidewater.shapes` counted hidden rows for anybody, so now only the owner sees it. |
-| Two query nodes with apply paused: revocations, `REVOKE` and `DROP`, Iceberg keys from before row security. One node: a restore that reused an oid. | All closed. A node that had been frozen for 12 s answered one read of `applied` by the old grant, and refused 0.1 s later. |
+| Two query nodes with apply paused: revocations, `REVOKE` and `DROP`, Iceberg keys from before row security, a restart with a warm-up. One node: a restore that reused an oid. | All closed. In three of four tries, a node that had been frozen for 6 or 12 s answered its first read of `applied` by the old grant, and refused the next. |
 
 **Which definitions are the newest.** A policy held at every position, but its helper did not, so a stricter body never reached a paused `applied`.
 Making all functions the newest would change old answers that guard nothing. Refusing wherever a definition differs would close `applied` after each migration. So the newest holds only for what
 decides access: whatever a policy or a `SECURITY DEFINER` function uses. A view gains `security_invoker` and `security_barrier` at old positions but never loses them there, since its older query may count on them.
 
-Left as they were: a stricter `WHERE` in a view that no policy reads applies by position, and no revocation arrives while capture publishes nothing. Spread scans and a restarted node's warm-up were not tried.
+Left as they were: a stricter `WHERE` in a view that no policy reads applies by position, and no revocation arrives while capture publishes nothing. Spread scans were not tried.

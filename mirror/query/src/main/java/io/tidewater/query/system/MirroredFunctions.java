@@ -69,7 +69,7 @@ final class MirroredFunctions {
                         : own.function(oid).map(this::inForce);
             }
 
-            /** A function that lends its owner's rights is itself a rule of access. */
+            // A function that lends its owner's rights is itself a rule of access.
             private SourceFunction inForce(SourceFunction function) {
                 return lendsRights(function) ? newest.function(function.oid()).orElse(function) : function;
             }
