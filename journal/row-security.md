@@ -70,6 +70,12 @@ restrictive policies and views. It compared answers with those of PostgreSQL 15 
 | 1,675 panel queries while rows changed tenants, 567 of them maintained; indexes; `COPY`; the catalog | All agreed. By reading, `bytes` in `tidewater.shapes` counted hidden rows for anybody, so now only the owner sees it. |
 | Two query nodes with apply paused: revocations, `REVOKE` and `DROP`, Iceberg keys from before row security, a restart with a warm-up. One node: a restore that reused an oid. | All closed. In three of four tries, a node that had been frozen for 6 or 12 s answered its first read of `applied` by the old grant, and refused the next. |
 
+Seventeen more queries that fail on hidden rows, in `WITH`, `LATERAL` and `HAVING`, agreed. A policy that casts to a domain is refused.
+
+**One leak is open.** Take a `SECURITY DEFINER` function `h(k, x)` with the body `SELECT 0 * count(*) FROM p WHERE id = k AND CASE WHEN tenant = 2 THEN x > 0 END`. For another tenant,
+`SELECT h(id, 1 / (id - 2)) FROM o WHERE id = 2` fails just if row 2 is tenant 2's. PostgreSQL computes the argument first, and so always fails. The cure is to compute such arguments
+behind a barrier before the body. Refusing every argument that can fail would also refuse `f(auth.uid())`.
+
 **Which definitions are the newest.** A policy held at every position, but its helper did not, so a stricter body never reached a paused `applied`.
 Making all functions the newest would change old answers that guard nothing. Refusing wherever a definition differs would close `applied` after each migration. So the newest holds only for what
 decides access: whatever a policy or a `SECURITY DEFINER` function uses. A view gains `security_invoker` and `security_barrier` at old positions but never loses them there, since its older query may count on them.
