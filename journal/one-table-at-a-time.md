@@ -45,3 +45,13 @@ A concurrent drop of a replica identity cannot both succeed and leave updates wo
 - **Routine work closes a large table.** Only the first way above avoids that. Short of it, a drop could close just that partition's range with a `Gap`.
 - **An idle open transaction** stalls the stream in the slot's reader, where no phase helps.
 - The stream also still waits for its look at the source's catalog before each commit.
+
+## An independent try
+
+A tester (a model) wrote a generator for holds, with `source.max_table_wait` at 1 ms. It mixes tables with and without keys and partitions, updates that omit large values, partitions that are dropped, truncated, detached and attached, renamed labels, savepoints in streamed transactions, and DDL. Each transaction stores its table's count and checksum, which readers compare with `live`, `applied`, a replay of the feed and Iceberg.
+
+Five runs on PostgreSQL 15 and 18 made about 2,500 transactions and 260 holds. Two runs had kills of capture, and one a crash of PostgreSQL. About 8,000 reads of tables and 141 through Iceberg were right. A separate run with two failovers and two crashes replayed 2.2M entries of feeds without a fault.
+
+- **Mended.** A table that was held after a comparison had begun failed the whole round, so other tables with new files stayed closed for at least ten more seconds.
+- **Left.** If the first commit after a hold needs the table's rows again, as a second drop of a partition does, the table is copied. It is still closed at the commit before, which the scan reads. This happened once.
+- **Left.** A read of a held table says that it "is still being copied". Only `status` tells the two apart.

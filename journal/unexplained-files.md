@@ -26,3 +26,20 @@ A table under doubt gets the `Gap` of a partition that is being copied. So chang
 **Problem.** `obstacle` knew that a table with children cannot be mirrored, and the look before each commit did not. TimescaleDB gives a table its first child without an event trigger, so a transaction showed without its rows.
 
 `irregular_tables` is now the one list for both, and an outline carries the table's `obstacle`, whatever it is. No catalog says that an extension answers a table's queries from elsewhere, so Citus and TimescaleDB are known by their own lists. The tests use stand-ins for both. For any other, `verify` counts rows with a query that names no pages.
+
+## An independent try
+
+A tester (a model) mixed `VACUUM FULL`, `CLUSTER` and truncations with rewrites, detaches, drops and unlogged spells under `event_triggers = off`, in three runs of about 950 transactions on PostgreSQL 18. No read of a table was wrong. As during a refill, the feed stays readable while its table is in doubt, and shows the unseen change only with the new copy.
+
+**Mended.** Announced DDL that made a table unlogged was reported as damage while capture lagged. The check went by the last writer of the table's row in `pg_class`, which a truncation or `VACUUM FULL` writes again without a receipt. The receipt of the rewrite now explains it.
+
+Routine work on six tables of 100,000 rows under inserts, in single runs at a load average of 300 to 430 on 32 cores:
+
+| Statement | 0.4.0 | Now |
+|---|---|---|
+| `VACUUM`, `REINDEX CONCURRENTLY` | Nothing closed | The same |
+| `VACUUM FULL`, `CLUSTER` | Nothing closed | Partitioned tables without a table for large values are closed for 6 to 8 s |
+| `TRUNCATE` of a partition | Nothing closed | Those are closed for 1 to 4 s |
+| `VACUUM FULL`, then `SET NOT NULL` | Five tables copied or refilled | None; three are closed for 2 s |
+
+**Left.** The closing after `TRUNCATE` lasts as long as capture lags, and the whole table is then compared. A notice from a trigger on the truncation, with the files before and after it, would spare both.
