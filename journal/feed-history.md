@@ -31,4 +31,18 @@ Converted columns have no bounds, so a filter on one skips none of the older fil
 ## Missed entries
 
 The scan sees a read's lower bound on `_position` or `_commit_time`. It is compared with the newest missing entry, and not with the feed's first, so a quiet table's reader is never stopped.
-A bound that only the engine knows, such as a subquery, is not seen. Checkpoints of format 3 do not say whether anything expired, so there every position before the feed's start counts as missing.
+A subquery that gives the bound is computed first, and the query goes on with the constant. A bound from a join is not seen. Checkpoints of format 3 do not say whether anything expired, so there every position before the feed's start but zero counts as missing.
+
+## An independent try
+
+A tester (a model) ran 144 random changes of type, name, key and columns on six tables of PostgreSQL 18, with a restart, and after each compared every entry with what the feed had shown before. None was lost, changed or invented. With the built-in source it tried a drop and recreation, renames, expiry and eight ways to write a bound.
+
+| found | mend |
+|---|---|
+| `_position > 0` failed on every upgraded table. | Zero passes while it is unknown whether anything expired. That reader holds no rows, and gets what 0.4.0 gave it. Inferring expiry from other tables' oldest steps was weighed, and says nothing of the tables of the first copy. |
+| A bound from a subquery was not checked. | It is computed first. A test inside the engine's filter would not run on an empty feed, and would not narrow the scan. |
+| Entries from before a change of type under 0.4.0 showed null. | A file that has values under an earlier id of the column fails the read, and is not merged. |
+| After an unseen rename, the log's columns were matched by name, so an excluded value could take a mirrored column's place. A rename back hid that from the audit. | The decoder also checks each column's place. |
+
+Left: on an upgraded table, a bound above zero from before the table was created fails though nothing is lost. Places are not checked for a partition, or beside an excluded column that the log lacks. A bound of type `float8` is not checked. What 0.4.0 merged to null stays null.
+By reading, the removal of pins is sound: every answer about a slot counts only after a later look at the floor, and no clock takes part in that.

@@ -223,6 +223,32 @@ class FeedTest extends OnEachVersion {
     }
 
     @Test
+    void norIsItIfOrdinaryDdlFollowsInTheSameTransaction() {
+        rig.sql(
+                "CREATE TABLE copied (id int PRIMARY KEY, n int, pin int); INSERT INTO copied VALUES (1, 1, 4711)",
+                "CREATE TABLE altered (LIKE copied INCLUDING ALL); INSERT INTO altered VALUES (1, 1, 4711)");
+        rig.set("source.exclude_columns", "*.pin");
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
+
+        String swap = "ALTER TABLE %1$s RENAME n TO other; ALTER TABLE %1$s RENAME pin TO n; ";
+        String back = "ALTER TABLE %1$s RENAME n TO pin; ALTER TABLE %1$s RENAME other TO n";
+        for (String table : List.of("copied", "altered")) {
+            rig.sql(rig.asUnannounced((swap + "UPDATE %1$s SET id = 2; " + back).formatted(table))
+                    + (table.equals("copied")
+                            ? "; ALTER TABLE copied ALTER id TYPE text"
+                            : "; ALTER TABLE altered ALTER n TYPE bigint"));
+
+            Snapshot mirror = rig.settled();
+            assertThat(FeedReplay.values(mirror, MirrorRig.table(mirror, table)))
+                    .as(table)
+                    .contains(new Value.OfLong(1))
+                    .doesNotContain(new Value.OfLong(4711));
+        }
+    }
+
+    @Test
     void aMessageOutsideAnyTransactionCostsNoChange() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
         rig.start();

@@ -335,8 +335,12 @@ final class MirrorRig implements AutoCloseable {
 
     /** Runs DDL that the event triggers take for their own, and so keep from the log. */
     void unannounced(String ddl) {
-        sql("SELECT %s.begin_own_ddl(); %s; SELECT %1$s.end_own_ddl(current_setting('%1$s.own_ddl')::tid)"
-                .formatted(SourceDatabase.of(config).name(), ddl));
+        sql(asUnannounced(ddl));
+    }
+
+    String asUnannounced(String ddl) {
+        return "SELECT %s.begin_own_ddl(); %s; SELECT %1$s.end_own_ddl(current_setting('%1$s.own_ddl')::tid)"
+                .formatted(SourceDatabase.of(config).name(), ddl);
     }
 
     /** Makes changes that the stream does not bring, and wipes out the trace that this leaves. */

@@ -86,10 +86,18 @@ public final class FeedCompactor {
         // Rounds and merges leave a pair of segments each, so twice as many make a tier.
         return Tiers.stretches(
                         newest,
-                        item -> firstAppliedMillis(item.getValue()) >= since && length(item) < limits.settledBytes())
+                        item -> firstAppliedMillis(item.getValue()) >= since
+                                && length(item) < limits.settledBytes()
+                                && !strandsValues(item.getValue(), table))
                 .stream()
                 .flatMap(small -> Tiers.ripe(small, FeedCompactor::length, SMALLEST_BYTES, 2 * limits.fanIn()).stream())
                 .map(items -> new Merge(table, items));
+    }
+
+    /** A merge would write nulls in their place. */
+    private static boolean strandsValues(Feed.Item item, TableState table) {
+        return item.step() instanceof Segment segment
+                && table.schema().columns().stream().anyMatch(segment.file()::strands);
     }
 
     /** A merged item has the time of its newest row. The oldest was applied about as much earlier as it committed. */

@@ -101,7 +101,8 @@ public abstract class PlanMapper {
         return values.stream().map(this::one).toList();
     }
 
-    private Expr one(Expr value) {
+    /** The same expression, with its subqueries rewritten. */
+    protected Expr one(Expr value) {
         if (value instanceof Expr.Subquery subquery) {
             return new Expr.Subquery(
                     subquery.form(), rewrite(subquery.query()), one(subquery.operand()), subquery.comparison());

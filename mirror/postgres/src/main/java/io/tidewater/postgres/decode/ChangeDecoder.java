@@ -369,7 +369,7 @@ public final class ChangeDecoder {
             return known;
         }
         requireNonNull(relations.get(leaf))
-                .cellsOf(table.source())
+                .cellsOf(table)
                 .ifPresent(cells -> decoders.put(leaf, new RowEvents(table, cells, scratch)));
         return decoders.get(leaf);
     }

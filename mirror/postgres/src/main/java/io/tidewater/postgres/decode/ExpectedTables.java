@@ -121,7 +121,7 @@ final class ExpectedTables {
         RelationLayout relation = relations.get(leaf);
         return table == null || relation == null
                 ? null
-                : relation.cellsOf(table.source())
+                : relation.cellsOf(table)
                         .map(cells -> new Target(table, new RowEvents(table, cells, scratch)))
                         .orElse(null);
     }

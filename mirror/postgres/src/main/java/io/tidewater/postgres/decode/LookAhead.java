@@ -75,7 +75,7 @@ public final class LookAhead {
                         message.readOid(),
                         leaf -> Optional.ofNullable(relations.get(leaf))
                                 .filter(_ -> table.source().leaves().contains(leaf))
-                                .flatMap(relation -> relation.cellsOf(table.source()))
+                                .flatMap(relation -> relation.cellsOf(table))
                                 .map(cells -> new RowEvents(table, cells, scratch)));
                 try {
                     events.ifPresent(it -> it.decode(type, message, collect));

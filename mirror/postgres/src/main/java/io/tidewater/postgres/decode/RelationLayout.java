@@ -1,13 +1,19 @@
 package io.tidewater.postgres.decode;
 
+import com.google.common.collect.Streams;
+import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.schema.SourceColumn;
 import io.tidewater.postgres.schema.SourceTable;
 import io.tidewater.postgres.slot.Message;
+import io.tidewater.table.schema.ExcludedColumn;
+import io.tidewater.table.schema.NamingColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The columns of a table or partition, in the order in which the stream sends them.
@@ -35,14 +41,36 @@ record RelationLayout(long oid, List<Attribute> attributes, Set<String> identity
     }
 
     /** The cell of each mirrored column, or empty if the table has changed without a notice. */
-    Optional<int[]> cellsOf(SourceTable table) {
+    Optional<int[]> cellsOf(MirroredTable mirrored) {
+        SourceTable table = mirrored.source();
         int[] cells = table.columns().stream()
                 .mapToInt(column -> attributes.indexOf(
                         new Attribute(column.name(), column.declaredType(), column.declaredTypmod())))
                 .toArray();
         boolean matches =
                 attributes.size() == table.sentColumns() && Arrays.stream(cells).allMatch(cell -> cell >= 0);
-        return matches && tellsOldKeysOf(table) ? Optional.of(cells) : Optional.empty();
+        return matches && keepsPlaces(mirrored, cells) && tellsOldKeysOf(table) ? Optional.of(cells) : Optional.empty();
+    }
+
+    /**
+     * An unseen rename may have given an excluded column the name of a mirrored one. It cannot have given it that one's
+     * place. The places are not known for a partition, or if the log lacks one of the columns that are left out.
+     */
+    private boolean keepsPlaces(MirroredTable table, int[] cells) {
+        List<ExcludedColumn> excluded = ExcludedColumn.of(table.schema());
+        if (excluded.isEmpty() || oid != table.source().oid()) {
+            return true;
+        }
+        List<SourceColumn> columns = table.source().columns();
+        List<Integer> numbers = Streams.concat(
+                        columns.stream().map(SourceColumn::number),
+                        excluded.stream().map(ExcludedColumn::id),
+                        NamingColumn.of(table.schema()).stream().map(NamingColumn::id))
+                .sorted()
+                .toList();
+        return numbers.size() != attributes.size()
+                || IntStream.range(0, cells.length)
+                        .allMatch(i -> numbers.get(cells[i]) == columns.get(i).number());
     }
 
     private boolean tellsOldKeysOf(SourceTable table) {

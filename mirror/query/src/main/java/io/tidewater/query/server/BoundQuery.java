@@ -80,6 +80,10 @@ final class BoundQuery {
         return plan;
     }
 
+    boolean readsFeed() {
+        return requests.stream().anyMatch(ScanRequest::feed);
+    }
+
     StatementScope scope() {
         return scope;
     }

@@ -11,10 +11,8 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
-import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.plan.Evaluator;
-import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.ShapedParts;
 import io.tidewater.dialect.value.Footprint;
@@ -26,7 +24,6 @@ import io.tidewater.maintained.MaintainedQueries;
 import io.tidewater.maintained.Statement;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgwire.server.Client;
-import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
@@ -194,24 +191,16 @@ final class MaintainedAnswers {
     }
 
     private Form inParts(QueryPlan plan, Statement whole, ShapedParts found, Snapshot at) {
-        QueryPlan rest = derived(plan, found.rest());
+        QueryPlan rest = plan.derived(found.rest());
         List<Relation.Table> read = Lists.transform(rest.translation().scans(), ScanPlan::table);
         List<Part> parts = found.parts().stream()
                 .filter(part -> read.contains(part.table()))
                 .map(part -> {
-                    QueryPlan own = derived(plan, part.query());
+                    QueryPlan own = plan.derived(part.query());
                     return new Part(statement(own, at), own, part.table());
                 })
                 .toList();
         return new Form(whole, parts, parts.isEmpty() ? null : rest);
-    }
-
-    private static QueryPlan derived(QueryPlan plan, Plan.Select select) {
-        RelationNamespace namespace = plan.namespace();
-        return new QueryPlan(
-                plan.sql(),
-                namespace,
-                Translator.derived(plan.translation(), select, table -> namespace.mirrored(table) != null));
     }
 
     private Statement statement(QueryPlan plan, Snapshot at) {

@@ -77,6 +77,12 @@ final class QueryPlan {
                 .toList();
     }
 
+    /** See {@link Translator#derived}. */
+    QueryPlan derived(Plan.Select select) {
+        return new QueryPlan(
+                sql, namespace, Translator.derived(translation, select, table -> namespace.mirrored(table) != null));
+    }
+
     /** See {@link Translator#again}. */
     Optional<QueryPlan> again(PgException failure, int attempts) {
         return Translator.again(translation, failure, attempts, table -> namespace.mirrored(table) != null)

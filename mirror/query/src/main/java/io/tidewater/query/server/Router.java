@@ -53,7 +53,8 @@ final class Router {
     }
 
     Answer answer(BoundQuery query) {
-        return answer(query, route(query));
+        BoundQuery settled = FeedBounds.settle(query, this::answerByScans);
+        return answer(settled, route(settled));
     }
 
     private Answer answer(BoundQuery query, Route route) {
@@ -68,7 +69,7 @@ final class Router {
 
     /** For EXPLAIN ANALYZE, which counts what the scans do, whatever the query's route. */
     Answer answerByScans(BoundQuery query) {
-        return inDuckDb(query, false);
+        return inDuckDb(FeedBounds.settle(query, this::answerByScans), false);
     }
 
     /** It reads a longer prefix of a recursion for as long as the last was too short: see {@link QueryPlan#again}. */

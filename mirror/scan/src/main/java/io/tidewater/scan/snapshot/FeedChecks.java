@@ -36,12 +36,14 @@ final class FeedChecks {
     static void requireNothingMissed(TableSchema table, Feed feed, SkippedPositions skipped, Filter filter) {
         long position = startsAfter(filter, ChangeColumns.POSITION);
         Commit missing = feed.past().lastMissing();
-        // Formats before 4 kept no time for it.
-        long time = missing.timeMicros() == 0 ? OPEN : startsAfter(filter, ChangeColumns.COMMIT_TIME);
-        if (!missing.equals(Commit.NONE)
-                && (position != OPEN || time != OPEN)
-                && position < missing.position().value()
-                && time < missing.timeMicros()) {
+        long time = startsAfter(filter, ChangeColumns.COMMIT_TIME);
+        // Formats before 4 do not say whether anything is missing, and so have no time for it. There, a reader who
+        // begins
+        // at zero has read nothing, and gets what is kept.
+        boolean asksForMissing = missing.timeMicros() == 0
+                ? position > 0
+                : (position != OPEN || time != OPEN) && time < missing.timeMicros();
+        if (asksForMissing && position < missing.position().value()) {
             throw new ReadException(
                     ReadException.Reason.MISSED,
                     "the feed of \"%s\" no longer has all entries that this read asks for: it is complete from position %d. Read the table again, and go on from that read's position"

@@ -5,6 +5,7 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.FormerColumn;
+import io.tidewater.table.schema.Predecessor;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
@@ -62,6 +63,21 @@ public record DataFile(
         return has(column)
                 ? column
                 : former(column).map(former -> asStored(former.column())).orElse(column);
+    }
+
+    /** Whether it has values of the column under an earlier id that nothing converts, as format 3 left some changes of type. */
+    public boolean strands(Column column) {
+        if (has(column)) {
+            return false;
+        }
+        return FormerColumn.of(column)
+                .map(former -> strands(former.column()))
+                .orElseGet(() -> column.id() >= Column.ID_STEP
+                        && !Predecessor.isUnstored(column)
+                        && columns.stream()
+                                .anyMatch(stats -> stats.columnId() < column.id()
+                                        && Column.place(stats.columnId()) == Column.place(column.id())
+                                        && stats.nullCount() < rows));
     }
 
     /** The statistics of what reading the column gives, also where the file lacks it or has a narrower type. */

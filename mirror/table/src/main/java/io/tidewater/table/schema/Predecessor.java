@@ -23,6 +23,10 @@ public record Predecessor(Map<Integer, Column> columns, List<Integer> keyColumnI
         return column.id() | UNSTORED;
     }
 
+    public static boolean isUnstored(Column column) {
+        return (column.id() & UNSTORED) != 0;
+    }
+
     /** Stands for a column that existed, and whose values the old files lack. */
     public static Column unknown(Column column) {
         return new Column(

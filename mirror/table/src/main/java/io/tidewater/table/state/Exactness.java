@@ -32,6 +32,7 @@ public record Exactness(TableSchema table, Descent descent, DataFile file) {
         return !ChangeColumns.ALL.contains(column)
                 && (Predecessor.isUnknown(resolved)
                         || file.asStored(resolved).id() != resolved.id()
+                        || file.strands(resolved)
                         || !descent.keepsKey(table));
     }
 
@@ -48,6 +49,11 @@ public record Exactness(TableSchema table, Descent descent, DataFile file) {
         if (Predecessor.isUnknown(resolved)) {
             flaws.add(new Flaw(
                     isDelete.negate(), "is from when column \"%s\" was not mirrored".formatted(column.name())));
+        } else if (file.strands(resolved)) {
+            flaws.add(new Flaw(
+                    isDelete.negate(),
+                    "is from before a change of type of column \"%s\" that an earlier release did not record"
+                            .formatted(column.name())));
         } else if (stored.id() != resolved.id()) {
             ColumnVector had = group.apply(stored);
             ColumnVector shown = group.apply(resolved);

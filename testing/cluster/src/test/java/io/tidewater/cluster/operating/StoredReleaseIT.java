@@ -46,7 +46,10 @@ class StoredReleaseIT {
                             "ffffffff-0000-0000-0000-000000000002|t|-7|NaN|-1234567890123456789.1234|\\x00ff|infinity|1969-07-20 20:17:40.000001|{\"a\": [1]}");
             assertThat(rows(applied, ITEMS)).containsExactly("1|a|1.50|x", "1|b|2.50|x", "2|größe|3.50|x");
             assertThat(rows(live, ITEMS)).containsExactly("1|a|1.50|3", "1|c|12.50|3", "2|größe|3.50|3");
-            assertThat(rows(live, "SELECT _position, _op FROM \"items$changes\" ORDER BY _position, _sequence"))
+            assertThat(
+                            rows(
+                                    live,
+                                    "SELECT _position, _op FROM \"items$changes\" WHERE _position > 0 ORDER BY _position, _sequence"))
                     .containsExactly(
                             "4|insert",
                             "5|truncate",

@@ -128,6 +128,36 @@ class FeedHistoryIT {
     }
 
     @Test
+    void aBoundThatASubqueryGivesCountsLikeAConstant() throws SQLException {
+        change("CREATE TABLE jobs (id int PRIMARY KEY)");
+        long behind = position();
+        change("INSERT INTO jobs VALUES (1)");
+        long current = position();
+        change(
+                "CREATE TABLE readers (name text PRIMARY KEY, last bigint, at timestamptz)",
+                "INSERT INTO readers VALUES ('late', %d, now() - interval '1 hour'), ('prompt', %d, now())"
+                        .formatted(behind, current),
+                "DROP TABLE jobs; CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (9)");
+
+        for (String form : List.of(
+                "SELECT id FROM FEED WHERE _position > (SELECT last READER)",
+                "SELECT id FROM FEED WHERE (SELECT at READER) < _commit_time",
+                "SELECT id FROM FEED WHERE _position >= (SELECT max(last) READER) + 1",
+                "SELECT id FROM FEED WHERE (_position, _sequence) > ((SELECT last + 1 READER), 0)",
+                "WITH r AS (SELECT last READER) SELECT id FROM FEED WHERE _position > (TABLE r)",
+                "WITH f AS (SELECT _position p, id FROM FEED) SELECT id FROM f WHERE p > (SELECT last READER)")) {
+            String query =
+                    form.replace("FEED", "\"jobs$changes\"").replace("READER", "FROM readers WHERE name = '%1$s'")
+                            + " AND id IS NOT NULL";
+            assertThat(read("live", query.formatted("late"))).as(form).containsExactly(MISSED);
+            assertThat(read("live", query.formatted("prompt"))).as(form).containsExactly("9");
+            assertThat(read("live", query.formatted("nobody"))).as(form).isEmpty();
+        }
+        assertThat(read("live", "SELECT id FROM \"jobs$changes\" WHERE _position > (SELECT last FROM readers)"))
+                .containsExactly("21000");
+    }
+
+    @Test
     void anExcludedColumnDoesNotComeBackWithKeptEntries() throws SQLException {
         cluster.run(
                         "up",

@@ -1,0 +1,56 @@
+package io.tidewater.query.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.pushdown.SubqueryBounds;
+import io.tidewater.engine.Answer;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.query.system.Mirrored;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.vector.LongVector;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Computes first the subqueries that say where a read of a feed begins. Only its scan can tell whether entries are missing there. */
+final class FeedBounds {
+    private FeedBounds() {}
+
+    /** @param run answers a subquery, at the query's own position */
+    static BoundQuery settle(BoundQuery query, Function<BoundQuery, Answer> run) {
+        if (!query.readsFeed()) {
+            return query;
+        }
+        QueryPlan plan = query.plan();
+        return SubqueryBounds.settle(
+                        plan.translation().plan(),
+                        (table, column) -> ordersEntries(plan, table, column),
+                        subquery -> valueOf(subquery, query, run))
+                .map(settled -> query.with(plan.derived(settled)))
+                .orElse(query);
+    }
+
+    private static boolean ordersEntries(QueryPlan plan, Relation.Table table, Relation.Attribute column) {
+        Mirrored mirrored = plan.namespace().mirrored(table);
+        return mirrored != null
+                && mirrored.feed()
+                && (column.id() == ChangeColumns.POSITION.id() || column.id() == ChangeColumns.COMMIT_TIME.id());
+    }
+
+    private static Optional<Expr> valueOf(Plan.Select subquery, BoundQuery query, Function<BoundQuery, Answer> run) {
+        try (Answer answer = run.apply(query.with(query.plan().derived(subquery)))) {
+            var column = (LongVector) requireNonNull(answer.next()).columns().getFirst();
+            return Optional.of(new Expr.Constant(
+                    column.isNull(0) ? null : column.get(0),
+                    subquery.slots().getFirst().type()));
+        } catch (PgException e) {
+            // The query fails with these only if it comes to need the value.
+            if (e.state().code().startsWith("21") || e.state().code().startsWith("22")) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+}
