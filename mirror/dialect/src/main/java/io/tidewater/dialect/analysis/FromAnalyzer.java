@@ -227,7 +227,7 @@ final class FromAnalyzer {
                     value.type().is(Kind.RECORD)
                             ? ExpressionAnalyzer.fields(value)
                             : List.of(new NamedValue(
-                                    function.matches("jsonb?_array_elements.*") ? "value" : name,
+                                    resultName(function).orElse(name),
                                     value,
                                     -1,
                                     () -> source.ordinality()
@@ -452,5 +452,12 @@ final class FromAnalyzer {
                 .orElseThrow(() -> new PgException(
                         SqlState.UNDEFINED_COLUMN,
                         "column \"" + name + "\" specified in USING clause does not exist in " + which + " table"));
+    }
+
+    /** The name of a built-in function's one OUT parameter. */
+    private static Optional<String> resultName(String function) {
+        return function.equals("pg_partition_ancestors")
+                ? Optional.of("relid")
+                : Optional.of("value").filter(_ -> function.matches("jsonb?_array_elements.*"));
     }
 }

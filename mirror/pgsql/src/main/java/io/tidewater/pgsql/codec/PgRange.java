@@ -3,9 +3,8 @@ package io.tidewater.pgsql.codec;
 import com.google.common.base.Ascii;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
-import io.tidewater.pgsql.type.PgType;
-import java.time.ZoneId;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -62,7 +61,7 @@ public record PgRange(
                 : (includesLower ? "[" : "(") + quoted(lower) + "," + quoted(upper) + (includesUpper ? "]" : ")");
     }
 
-    void writeBinary(PgType bounds, ZoneId zone, Buffer out) {
+    void writeBinary(Consumer<String> writeBound, Buffer out) {
         out.put(
                 empty
                         ? 1
@@ -72,6 +71,6 @@ public record PgRange(
                                 | (upper == null ? 16 : 0));
         Stream.of(lower, upper)
                 .filter(Objects::nonNull)
-                .forEach(bound -> out.putSized(() -> Output.writeBinary(bounds, bound, zone, out)));
+                .forEach(bound -> out.putSized(() -> writeBound.accept(bound)));
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.Layout;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.pgsql.type.TypeIdentity;
@@ -11,31 +12,30 @@ import io.tidewater.pgsql.type.UserType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 
 /** The binary forms of the types that are held as text, as far as drivers ask for them unbidden. */
 final class PrintedOutput {
     private static final Splitter COORDINATES =
             Splitter.on(CharMatcher.anyOf("()[]{}<>,")).omitEmptyStrings();
 
-    private static final Pattern RANGE = Pattern.compile("[\\[(][^\\])]*[\\])]");
-
     private PrintedOutput() {}
 
     static void writeBinary(Field.Printed printed, String text, ZoneId zone, Buffer out) {
         TypeIdentity type = printed.type();
         if (!printed.array()) {
-            scalar(type, text, zone, out);
+            scalar(printed, text, zone, out);
         } else {
             PgArray.parse(text, type.delimiter())
-                    .writeBinary(type.oid(), element -> scalar(type, element, zone, out), out);
+                    .writeBinary(type.oid(), element -> scalar(printed, element, zone, out), out);
         }
     }
 
-    private static void scalar(TypeIdentity type, String text, ZoneId zone, Buffer out) {
-        if (type instanceof PrintedType own) {
+    private static void scalar(Field.Printed printed, String text, ZoneId zone, Buffer out) {
+        TypeIdentity type = printed.type();
+        Layout layout = printed.layout();
+        if (layout != null) {
+            LayoutOutput.writeBinary(layout, text, zone, out);
+        } else if (type instanceof PrintedType own) {
             builtIn(own, text, zone, out);
         } else if (type instanceof UserType user
                 && (user.isEnum() || user.typeName().equals("citext"))) {
@@ -64,17 +64,14 @@ final class PrintedOutput {
                     out.put(Integer.parseInt(text, at, at + count, 2) << (Byte.SIZE - count));
                 }
             }
-            case INT4MULTIRANGE, INT8MULTIRANGE, NUMMULTIRANGE, DATEMULTIRANGE, TSMULTIRANGE, TSTZMULTIRANGE -> {
-                List<String> ranges =
-                        RANGE.matcher(text).results().map(MatchResult::group).toList();
-                out.putInt(ranges.size());
-                ranges.forEach(range -> out.putSized(() -> builtIn(type.ranges().orElseThrow(), range, zone, out)));
-            }
-            default -> {
-                PgType bounds = type.bounds().orElseThrow(() -> refusal(type));
-                PgRange.parse(text).writeBinary(bounds, zone, out);
-            }
+            case INT4MULTIRANGE, INT8MULTIRANGE, NUMMULTIRANGE, DATEMULTIRANGE, TSMULTIRANGE, TSTZMULTIRANGE ->
+                LayoutOutput.writeBinary(new Layout.Multirange(bound(type.ranges().orElseThrow())), text, zone, out);
+            default -> LayoutOutput.writeBinary(new Layout.Range(bound(type)), text, zone, out);
         }
+    }
+
+    private static Field bound(PrintedType range) {
+        return Field.of("", range.bounds().orElseThrow(() -> refusal(range)));
     }
 
     private static PgException refusal(TypeIdentity type) {

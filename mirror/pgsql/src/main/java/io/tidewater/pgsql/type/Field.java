@@ -15,8 +15,16 @@ public record Field(
         DataType type,
         @Nullable Printed printed,
         @Nullable Origin origin) {
-    /** A type without a {@link PgType}, or an array of one. */
-    public record Printed(TypeIdentity type, boolean array) {
+    /**
+     * A type without a {@link PgType}, or an array of one.
+     *
+     * @param layout that of {@code type}, if the source has made it of others
+     */
+    public record Printed(TypeIdentity type, boolean array, @Nullable Layout layout) {
+        public Printed(TypeIdentity type, boolean array) {
+            this(type, array, null);
+        }
+
         public int oid() {
             return array ? type.arrayOid() : type.oid();
         }
@@ -45,11 +53,15 @@ public record Field(
     /** Whether a client that was told of one list can read rows of the other. A table gets another id with each copy. */
     public static boolean readAlike(List<Field> first, List<Field> second) {
         return first.equals(second)
-                || Lists.transform(first, Field::withoutOrigin).equals(Lists.transform(second, Field::withoutOrigin));
+                || Lists.transform(first, Field::asTyped).equals(Lists.transform(second, Field::asTyped));
     }
 
-    private Field withoutOrigin() {
-        return new Field(name, type, printed, null);
+    private Field asTyped() {
+        return new Field(name, type, with(null).printed, null);
+    }
+
+    public Field with(@Nullable Layout layout) {
+        return printed == null ? this : new Field(name, type, new Printed(printed.type, printed.array, layout), origin);
     }
 
     public static Field of(String name, PgType type) {

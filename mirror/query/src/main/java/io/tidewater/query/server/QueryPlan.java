@@ -3,7 +3,6 @@ package io.tidewater.query.server;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
-import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.Translator;
@@ -63,7 +62,7 @@ final class QueryPlan {
         literalOperands = Suppliers.memoize(() -> LiteralOperands.of(translation));
         form = Suppliers.memoize(() -> StatementForm.of(sql));
         engineQuery = Job.queryOf(translation);
-        fields = translation.columns().stream().map(ResultColumn::field).toList();
+        fields = translation.columns().stream().map(namespace::field).toList();
         for (ScanPlan scan : translation.scans()) {
             Mirrored table = namespace.mirrored(scan.table());
             if (table != null) {

@@ -6,6 +6,7 @@ import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.RowSecurity;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Collations;
@@ -51,6 +52,7 @@ public final class RelationNamespace {
 
     private final List<TableSchema> tables;
     private final Attributes database;
+    private final Supplier<TypeRows> typeRows;
     private final MirroredViews views;
     private final ColumnOrigins origins = new ColumnOrigins(this);
     private final MirroredFunctions functions;
@@ -263,9 +265,9 @@ public final class RelationNamespace {
         this.database = database;
         views = new MirroredViews(tables, database);
         functions = new MirroredFunctions(tables, database, views);
-        types = Suppliers.memoize(() -> new TypeRows(
-                        database, tables, List.copyOf(views.all()), new Domains(database, tables, views.all()))
-                .names());
+        typeRows = Suppliers.memoize(() ->
+                new TypeRows(database, tables, List.copyOf(views.all()), new Domains(database, tables, views.all())));
+        types = Suppliers.memoize(() -> typeRows.get().names());
         sourceNames = SourceNames.of(database);
         awaited = AwaitedNames.of(database);
         routines = SourceRoutine.byName(database);
@@ -291,6 +293,12 @@ public final class RelationNamespace {
 
     public MirroredViews views() {
         return views;
+    }
+
+    /** The column as the protocol describes and sends it. */
+    public Field field(ResultColumn column) {
+        Field field = column.field();
+        return TypeRows.madeOfOthers(field).isPresent() ? typeRows.get().laidOut(field) : field;
     }
 
     public SourceServer server() {

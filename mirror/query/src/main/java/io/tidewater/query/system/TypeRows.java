@@ -12,6 +12,8 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.Layout;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.pgsql.type.TypeIdentity;
@@ -86,6 +88,46 @@ public final class TypeRows {
             all.put(type, columns);
         }));
         return all;
+    }
+
+    /** A driver that has read in the catalog what a type is made of asks for its binary form. */
+    Field laidOut(Field field) {
+        return madeOfOthers(field).flatMap(this::layout).map(field::with).orElse(field);
+    }
+
+    /** The field's type, or that of its elements, if it may have a layout. */
+    static Optional<UserType> madeOfOthers(Field field) {
+        Field.Printed printed = field.printed();
+        return printed != null && printed.type() instanceof UserType user && !user.isEnum()
+                ? Optional.of(user)
+                : Optional.empty();
+    }
+
+    private Optional<Layout> layout(UserType type) {
+        SourceType source = described.get(type);
+        if (source == null) {
+            return domains.all().stream()
+                    .filter(domain -> name(domain.identity()).equals(name(type)))
+                    .findAny()
+                    .map(domain -> new Layout.Domain(part(domain.base())));
+        }
+        return source.fields()
+                .<Layout>map(fields -> new Layout.Composite(fields.stream()
+                        .map(field -> part(SqlType.parse(field.type())))
+                        .toList()))
+                .or(() -> bound(source).map(Layout.Range::new))
+                .or(() -> source.partner()
+                        .map(range -> described.get(SqlType.parse(range).identity()))
+                        .flatMap(this::bound)
+                        .map(Layout.Multirange::new));
+    }
+
+    private Optional<Field> bound(SourceType range) {
+        return range.bounds().map(SqlType::parse).map(this::part);
+    }
+
+    private Field part(SqlType type) {
+        return laidOut(new ResultColumn("", type, -1).field());
     }
 
     /** What {@code pg_type} says of how a type is stored and called. A column that it lacks is not known. */

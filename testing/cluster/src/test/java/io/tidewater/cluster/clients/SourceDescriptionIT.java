@@ -52,6 +52,13 @@ class SourceDescriptionIT {
               span span, slots int4multirange, at point, who name, twice int GENERATED ALWAYS AS (id * 2) STORED) PARTITION BY LIST (id);
             ALTER TABLE facts DROP gone, ALTER tags SET STORAGE MAIN; CREATE TABLE facts_1 PARTITION OF facts DEFAULT;
             INSERT INTO facts (slots) VALUES ('{[1,3),[5,)}'); ANALYZE facts;
+            CREATE TYPE words AS RANGE (subtype = text); CREATE DOMAIN floor AS int;
+            CREATE TYPE visit AS (place place, at timestamptz, fee numeric(6, 2), days int[], words words, kind "char", took interval, doc jsonb, ip inet);
+            CREATE TABLE visits (id int PRIMARY KEY, visit visit, places place[], span span, phrases words_multirange, floors floor[]);
+            INSERT INTO visits VALUES
+              (1, ROW(ROW('a "b", \\ (c)', 1, 'a'), '2020-01-01 12:00Z', 1.5, '{1,NULL}', words('a b', 'c"d'), 'x', '-1 day 2 h', '{"a": "b"}', '::1'),
+                ARRAY[ROW('', NULL, NULL)::place, NULL], '[1.5,)', words_multirange(words('a)', 'b]'), words('x,', NULL)), '{1,2}'),
+              (2, '(,,NaN,,,,,,)', '{}', 'empty', '{}', NULL);
             INSERT INTO leads VALUES (1, 'old', 1, 'x'), (2, 'new', 2, 'z');
             INSERT INTO sales.leads VALUES (1, 'new', '{old}', 'sales.leads'), (2, 'old', NULL, 'leads'), (3, 'old', NULL, 'sizes')""";
 
@@ -187,6 +194,31 @@ class SourceDescriptionIT {
         assertThat(python(script, live()))
                 .isEqualTo(python(script, postgres.url("shop")))
                 .startsWith("[b'1', b'10.1.2.3/8', b'[1,5)'");
+    }
+
+    @Test
+    void aDriverReadsInBinaryTheTypesThatTheCatalogTakesApart() {
+        String script = """
+                import psycopg, struct, sys
+                link = psycopg.connect(sys.argv[1], autocommit=True)
+                names = link.execute("SELECT oid, typname FROM pg_type WHERE typname IN ('place', 'grade', 'words', 'floor')").fetchall()
+                rows = link.pgconn.exec_params(b"SELECT visit, places, span, phrases, floors FROM visits ORDER BY id", [], result_format=1)
+                for value in (rows.get_value(row, column) or b"" for row in range(rows.ntuples) for column in range(5)):
+                    for oid, name in names:
+                        value = value.replace(struct.pack("!I", oid), name[:4].encode())
+                    print(value)
+                print(rows.error_message)""";
+
+        assertThat(python(script, live()))
+                .isEqualTo(python(script, postgres.url("shop")))
+                .contains("plac");
+    }
+
+    @Test
+    void psqlDescribesAPartitionedTable() {
+        assertThat(psql(live(), "\\d+ facts").succeeded().out()).contains("slots");
+        String query = "SELECT relid FROM pg_partition_ancestors('facts') UNION ALL SELECT pg_partition_ancestors('leads')";
+        assertThat(psql(live(), query).succeeded().out()).isEqualTo("facts\n");
     }
 
     @Test
