@@ -12,3 +12,9 @@
 **Weighed for the recursion.** Refusing a `LIMIT` without an order would also refuse `WHERE parent IS NULL LIMIT 1`, which is common and right. A second, numbered recursion bounded by the size of the first takes quadratic time on a cycle.
 
 **Tests.** The last parts of `corpus/sequences.sql`, `DifferentialTest.aSetBesideANullParameterIsRefused` and `anArrayThatMayStartAtZeroOrOneIsRefusedWhereThatShows`, and `encoding-win1252.sql`.
+
+## An independent try
+
+A tester (a model) compared about 45 further recursions and sets with PostgreSQL 18. A recursive term that read its table through a `WITH` query or a set operation gave all later rounds one number, so a correlated `LIMIT 1` took the wrong row. Such a term now looks the round up in a subquery. If the recursion also reads an outer row, it gets `0A000`.
+
+**Left.** Recursions cost what they did in 0.4.0, but for `string_agg` over 10,000 rounds of one row: 2.3 s of CPU for 0.2 s. Two sets in `FROM` of which one reads no row come in the written order, where PostgreSQL's plan may turn them round.

@@ -150,7 +150,7 @@ final class QueryAnalyzer {
         if (!union.all()) {
             requireOwnKeys(slots);
         }
-        definition.table.recur(rounds.union(union.all(), fill(next, slots)));
+        definition.table.recur(rounds.union(definition.table, union.all(), fill(next, slots)));
         return Optional.of(definition);
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
@@ -52,10 +53,9 @@ final class RoundNumbers {
         return new Input(rows.plan(), rows.names());
     }
 
-    /** If the term reads the recursion through a set operation or a WITH query, the later rounds all get one number. */
-    Plan.Combination union(boolean all, Plan.Select later) {
+    Plan.Combination union(CommonTable recursion, boolean all, Plan.Select later) {
         Optional<Carrier> from = carrier(later.from());
-        Expr previous = from.<Expr>map(Carrier::round).orElse(Call.of(FIRST, SqlType.INTERVAL));
+        Expr previous = from.<Expr>map(Carrier::round).orElseGet(() -> lookUp(recursion));
         return new Plan.Combination(
                 SetOperator.UNION,
                 all,
@@ -63,6 +63,16 @@ final class RoundNumbers {
                 adding(
                         later.reading(from.map(Carrier::rows).orElse(later.from())),
                         new Projection(round, Call.of(NEXT, SqlType.INTERVAL, previous))));
+    }
+
+    /** For a term that reads the recursion through a set operation or a WITH query, whose rows cannot carry the round. */
+    private static Expr lookUp(CommonTable recursion) {
+        Plan.Reference rows = recursion.referAgain();
+        var any = new Projection(new Slot(SqlType.INTERVAL), anyValue(rows.slots().getLast()));
+        var whole = new Plan.Grouping(rows, List.of(), List.of(), List.of(List.of()), List.of(any));
+        return Expr.Subquery.of(
+                Expr.Subquery.Form.SCALAR,
+                Plan.Select.of(whole, List.of(), List.of(new Projection(new Slot(SqlType.INTERVAL), any.slot()))));
     }
 
     private Optional<Carrier> carrier(Plan rows) {

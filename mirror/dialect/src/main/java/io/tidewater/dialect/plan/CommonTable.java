@@ -38,6 +38,11 @@ public final class CommonTable {
 
     public Plan.Reference refer() {
         references++;
+        return referAgain();
+    }
+
+    /** For a recursive term, which counts as one reader however often it reads. */
+    public Plan.Reference referAgain() {
         return new Plan.Reference(
                 this,
                 plan.slots().stream()

@@ -90,6 +90,10 @@ WITH RECURSIVE up AS (SELECT id AS start, id FROM orders UNION SELECT start, p.i
 WITH RECURSIVE up AS (SELECT id AS start, id FROM orders UNION SELECT start, p.id FROM orders p JOIN up ON p.id = up.id / 2) SELECT s.id, l.* FROM orders s, LATERAL (SELECT id FROM up WHERE start = s.id OFFSET 1 LIMIT 1) l ORDER BY 1
 WITH RECURSIVE up AS (SELECT id AS start, id FROM orders UNION ALL SELECT start, p.id FROM orders p JOIN up ON p.id = up.id / 2) SELECT DISTINCT ON (start) start, id FROM up WHERE id % 3 = 0 AND start < 7 ORDER BY start
 WITH RECURSIVE ring(n) AS (SELECT 1 UNION SELECT n * 5 % 23 FROM ring) SELECT array_agg(n), count(*) FROM ring
+WITH RECURSIVE c(n) AS (SELECT 9 UNION ALL (WITH w AS (SELECT n FROM c) SELECT n - 1 FROM w WHERE n > 0)) SELECT id, (SELECT n FROM c WHERE n <= o.id LIMIT 1) FROM orders o ORDER BY 1
+WITH RECURSIVE c(n) AS (SELECT 9 UNION (SELECT n - 1 FROM c WHERE n > 0 UNION ALL SELECT 9)) SELECT id, ARRAY(SELECT n FROM c WHERE n <= o.id) FROM orders o ORDER BY 1
+WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL (WITH w AS (SELECT n FROM c) SELECT n + 1 FROM w)) SELECT n FROM c LIMIT 5
+WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL (WITH w AS (SELECT n FROM c) SELECT n + 1 FROM w)) SELECT n, (SELECT count(*) FROM orders WHERE id < n) FROM c LIMIT 5
 -- Sets that are made from rows without a key
 SELECT string_agg(w, ' ') FROM (SELECT 'a b c' AS body FROM pairs UNION ALL SELECT 'a b c') n, unnest(string_to_array(body, ' ')) w
 SELECT string_agg(w, ' ') FROM (SELECT count(*) / 100 AS n FROM pairs GROUP BY id) g LEFT JOIN LATERAL unnest(ARRAY['a', 'b', n::text]) w ON true
