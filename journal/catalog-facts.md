@@ -17,4 +17,16 @@ Null everywhere was weighed. But tools filter by columns such as `relkind` and `
 
 Columns now keep their numbers from the source, with dropped ones in the gaps, which removed the renumbering from keys, comments and domains.
 
-**Cost.** A driver that knows a composite's fields asks for it in binary, which is refused, where it used to get a string.
+**Cost.** A driver that knows a composite's fields asks for it in binary, so that form had to be built.
+
+## An independent try
+
+A tester (a model) compared the source and the mirror through psql 15 and 18 (19 commands), `pg_dump`, pgjdbc's metadata, SQLAlchemy's inspector, node-postgres and asyncpg, and ran psql, `pg_dump` and asyncpg against 0.4.0 too.
+
+| found | now |
+|---|---|
+| asyncpg could not read a composite or a range of the source's own, which 0.4.0 gave as a string. | Composites, ranges, multiranges and arrays of domains have their binary form, made from the text by the `Layout` that the catalog describes. |
+| psql's `\d` failed on every partitioned table. | `pg_partition_ancestors` has its column `relid`, and lists the table itself. |
+| `conkey` came as `{"1","2"}`. | The catalog's arrays print as PostgreSQL's do. |
+
+**Left.** Policies and partitions are not listed, so psql says that a table has none. `\dP+`, and psql 18's `\dx`, are refused as they were.

@@ -32,3 +32,9 @@ The five sums are integers, so partial sums from several nodes add up, and a row
 The small query pays for planning six aggregates, which an executor in Java would not.
 
 **Tests.** `ExactFloatSumsTest` compares 400 groups across the whole range of doubles with `BigDecimal`, as a grouping, a window and a correlated subquery.
+
+## An independent try
+
+A tester (a model) compared 312 queries with PostgreSQL 18: `sum` and `avg` of both types in cubes, windows, `FILTER`, `DISTINCT` and correlated subqueries, with NaN, infinities, minus zero and subnormals. Sums of 600,000 values over 80 powers of ten equalled Python's `math.fsum`. No answer was wrong.
+
+**Left.** Millions of groups cost more than the table above suggests. One run each, at a load of 300: 6.6M groups took 19 s of CPU for 3 s in 0.4.0, and three sums in 2.4M groups 29 s for 4 s. With values beyond the three integers, 6.6M groups got `53200` under a heap of 2 GB.

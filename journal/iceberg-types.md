@@ -19,3 +19,8 @@ The converted column has a field id of its own, and the text stays in the file u
 **Left as strings.** Enums, arrays and `json`. Nobody takes them for another type, and equality holds. An engine orders them by bytes, as it does collated text.
 
 **Cost.** Files with a converted column pass through the query node, and have no bounds for it in the manifest. Neither was timed. Storing such numerics as scaled integers would end both.
+
+## An independent try
+
+A tester (a model) read three tables with PyIceberg and Spark, and two feeds, through added, dropped, renamed and retyped columns, deletes, NaN and infinities. The columns had domains, negative scales and defaults, and one table had 700,000 rows.
+No answer was wrong, and a dropped column of that table could not be read from its converted files. A forced compaction and an excluded column were not tried.

@@ -16,3 +16,9 @@ Such a column is left out where excluded ones are, so copies, the stream, `verif
 **Cost.** `SELECT *` and `pg_dump` of such a table fail until the column is excluded. **Gain.** About 900 lines are gone, and a look at the catalog no longer reads `pg_type`, `pg_proc` or `pg_roles`.
 
 A plain `oid` column is stored, but its numbers are the source's. `relid::regclass` used to name whichever of the mirror's relations had that number, so a query that reads both such a column and the catalog is refused.
+
+## An independent try
+
+A tester (a model) upgraded a cluster of 0.4.0 with a `regclass` as the key, in the key, as the only column, beside a key and in a table without one, with writes before, during and after. All five tables were copied again and then agreed with the source.
+
+**Left.** Where such a column was in the key, an old delete in the feed gets `22000`. A feed's `*` leaves the column out, where the table's is refused.

@@ -23,3 +23,10 @@ The fast path is as before: a table of offsets by stretch of six days, and no ca
 
 **Left as it was.** Abbreviations come from a fixed list, as they do in PostgreSQL. Until a capture of this release has started, a mirror that an earlier one wrote has no zones and uses the JDK's. Refusing
 would have stopped dashboards for the length of a rolling upgrade.
+
+## An independent try
+
+A tester (a model) compared about 900 queries with PostgreSQL 18, and 840 with 15 after an upgrade from 0.4.0. They used 31 zones, as arguments and as the session's, over 850 times from 44 BC to the year 20000. No answer was wrong.
+`date_trunc` in a zone over 2.4M rows took 460 to 590 ms of CPU once warm, and 610 to 660 ms in 0.4.0.
+
+**Left.** `date_add`, `date_subtract`, `generate_series` with a zone, `pg_timezone_names`, names under `posix/` and rules such as `AAA3BBB` are refused.

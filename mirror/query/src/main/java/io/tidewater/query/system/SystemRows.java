@@ -3,10 +3,12 @@ package io.tidewater.query.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.codec.PgArray;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
@@ -96,9 +98,7 @@ public final class SystemRows {
 
     /** PostgreSQL's text for an array. */
     public static String arrayText(List<?> elements) {
-        return elements.stream()
-                .map(element -> '"' + element.toString().replace("\\", "\\\\").replace("\"", "\\\"") + '"')
-                .collect(joining(",", "{", "}"));
+        return PgArray.of(Lists.transform(elements, Object::toString)).toString();
     }
 
     private int index(String column) {

@@ -125,6 +125,7 @@ class SourceDescriptionIT {
         SELECT typname, typtype, typcategory, typlen, typbyval, typalign, typstorage, typispreferred, typinput::text, typsend::text, typrelid <> 0, typelem::regtype
         FROM pg_type WHERE typname ~ '^_?(place|span|span_multirange|grade|int4multirange|point|name|text|int8|varbit|money|timetz|oidvector|due)$' ORDER BY 1""",
                 "SELECT rngtypid::regtype::text, rngsubtype::regtype, rngmultitypid::regtype FROM pg_range ORDER BY 1",
+                "SELECT conkey, current_schemas(true) FROM pg_constraint WHERE conname = 'facts_pkey'",
                 "SELECT '_place'::regtype, 'sales._stage'::regtype"
             })
     void theCatalogStatesTheSourcesFacts(String query) {
