@@ -68,7 +68,8 @@ final class RoundNumbers {
     /** For a term that reads the recursion through a set operation or a WITH query, whose rows cannot carry the round. */
     private static Expr lookUp(CommonTable recursion) {
         Plan.Reference rows = recursion.referAgain();
-        var any = new Projection(new Slot(SqlType.INTERVAL), anyValue(rows.slots().getLast()));
+        var any =
+                new Projection(new Slot(SqlType.INTERVAL), anyValue(rows.slots().getLast()));
         var whole = new Plan.Grouping(rows, List.of(), List.of(), List.of(List.of()), List.of(any));
         return Expr.Subquery.of(
                 Expr.Subquery.Form.SCALAR,

@@ -20,8 +20,7 @@ final class LayoutOutput {
         switch (layout) {
             case Layout.Domain(Field base) -> value(base, text, zone, out);
             case Layout.Composite(List<Field> fields) -> composite(fields, text, zone, out);
-            case Layout.Range(Field bound) ->
-                range(text).writeBinary(part -> value(bound, part, zone, out), out);
+            case Layout.Range(Field bound) -> range(text).writeBinary(part -> value(bound, part, zone, out), out);
             case Layout.Multirange(Field bound) -> {
                 List<String> ranges =
                         RANGE.matcher(text).results().map(MatchResult::group).toList();

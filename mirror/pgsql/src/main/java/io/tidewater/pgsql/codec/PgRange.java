@@ -69,8 +69,6 @@ public record PgRange(
                                 | (includesUpper ? 4 : 0)
                                 | (lower == null ? 8 : 0)
                                 | (upper == null ? 16 : 0));
-        Stream.of(lower, upper)
-                .filter(Objects::nonNull)
-                .forEach(bound -> out.putSized(() -> writeBound.accept(bound)));
+        Stream.of(lower, upper).filter(Objects::nonNull).forEach(bound -> out.putSized(() -> writeBound.accept(bound)));
     }
 }

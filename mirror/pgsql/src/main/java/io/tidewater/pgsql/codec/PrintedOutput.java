@@ -65,7 +65,8 @@ final class PrintedOutput {
                 }
             }
             case INT4MULTIRANGE, INT8MULTIRANGE, NUMMULTIRANGE, DATEMULTIRANGE, TSMULTIRANGE, TSTZMULTIRANGE ->
-                LayoutOutput.writeBinary(new Layout.Multirange(bound(type.ranges().orElseThrow())), text, zone, out);
+                LayoutOutput.writeBinary(
+                        new Layout.Multirange(bound(type.ranges().orElseThrow())), text, zone, out);
             default -> LayoutOutput.writeBinary(new Layout.Range(bound(type)), text, zone, out);
         }
     }

@@ -20,7 +20,8 @@ public record Field(
      *
      * @param layout that of {@code type}, if the source has made it of others
      */
-    public record Printed(TypeIdentity type, boolean array, @Nullable Layout layout) {
+    public record Printed(
+            TypeIdentity type, boolean array, @Nullable Layout layout) {
         public Printed(TypeIdentity type, boolean array) {
             this(type, array, null);
         }

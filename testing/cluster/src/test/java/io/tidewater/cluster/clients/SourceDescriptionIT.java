@@ -218,7 +218,8 @@ class SourceDescriptionIT {
     @Test
     void psqlDescribesAPartitionedTable() {
         assertThat(psql(live(), "\\d+ facts").succeeded().out()).contains("slots");
-        String query = "SELECT relid FROM pg_partition_ancestors('facts') UNION ALL SELECT pg_partition_ancestors('leads')";
+        String query =
+                "SELECT relid FROM pg_partition_ancestors('facts') UNION ALL SELECT pg_partition_ancestors('leads')";
         assertThat(psql(live(), query).succeeded().out()).isEqualTo("facts\n");
     }
 

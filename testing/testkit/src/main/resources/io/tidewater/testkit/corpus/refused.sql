@@ -70,3 +70,4 @@ SELECT 'b' ~ '^(b)(?:a{0}|\1){2,3}$'
 SELECT 'b' ~ '^(a*)((\1)){2}b$'
 SELECT 'bbb' ~ '^(b|(b*))\2{2}(\1+a){0}$'
 SELECT '' ~ '^(b{0})(\1)*\2$'
+SELECT id, (WITH RECURSIVE c(n) AS (SELECT o.id % 9 UNION (WITH w AS (SELECT n FROM c) SELECT n * 5 % 23 FROM w UNION ALL SELECT n FROM w)) SELECT string_agg(n::text, '/') FROM c) FROM orders o ORDER BY 1
