@@ -830,7 +830,17 @@ CREATE FUNCTION shobj_description(oid, name) RETURNS text RETURN NULL;
 
 CREATE FUNCTION pg_get_serial_sequence(text, text) RETURNS text RETURN NULL;
 
-CREATE FUNCTION pg_partition_ancestors(regclass) RETURNS regclass RETURN unnest(ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid = $1::oid AND relkind = 'p'));
+CREATE FUNCTION pg_partition_ancestors(regclass) RETURNS regclass RETURN unnest(
+  ARRAY(
+    SELECT
+      oid
+    FROM
+      pg_catalog.pg_class
+    WHERE
+      oid = $1::oid
+      AND relkind = 'p'
+  )
+);
 
 CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN NULL;
 
