@@ -9,8 +9,13 @@ import io.tidewater.testkit.Eventually;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -78,6 +83,47 @@ class FairnessTest {
         gate.leave(tenant("ana"));
         assertThat(gate.queueLength()).isZero();
         assertThat(gate.enterIfFree(tenant("ana"))).isTrue();
+    }
+
+    /** A lost wake-up would leave a thread waiting for good, and a lost place would be missing at the end. */
+    @Test
+    void tenantsWhoComeGoAndGiveUpAtRandomLeaveEveryPlaceFree() {
+        var inside = new AtomicInteger();
+        IntStream.range(0, 24)
+                .mapToObj(seed -> CompletableFuture.runAsync(
+                        () -> visitAtRandom(new Random(seed), inside), Thread.ofPlatform().daemon()::start))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(gate.queueLength()).isZero();
+        assertThat(List.of("u0/0", "u0/0", "u0/0", "u0/1", "u1/0", "u2/0"))
+                .map(name -> gate.enterIfFree(tenant(name)))
+                .containsExactly(true, true, false, true, true, false);
+    }
+
+    private void visitAtRandom(Random random, AtomicInteger inside) {
+        for (int visit = 0; visit < 200; visit++) {
+            Tenant tenant = tenant("u" + random.nextInt(3) + "/" + random.nextInt(4));
+            boolean givesUp = random.nextInt(4) == 0;
+            try {
+                gate.enter(tenant, () -> {
+                    if (givesUp) {
+                        // It may be let in meanwhile.
+                        Thread.yield();
+                        throw new CancellationException();
+                    }
+                });
+            } catch (CancellationException _) {
+                continue;
+            }
+            try {
+                assertThat(inside.incrementAndGet()).isLessThanOrEqualTo(4);
+                Thread.yield();
+            } finally {
+                inside.decrementAndGet();
+                gate.leave(tenant);
+            }
+        }
     }
 
     @Test
