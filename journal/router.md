@@ -61,3 +61,27 @@ One run of each release, side by side, on 428 templates at 4M rows, 100 queries 
 | Wrong answers, of about 1,200 checked | 0 | 0 |
 
 The machine had a load of 165 on 32 cores, and both fell behind, so this says nothing about latency. Another run of 0.4.0, on nearly the same templates at a load of 74, took 36 ms. The changes were not measured one by one.
+
+## An independent try
+
+A tester (a model) compared real clusters with PostgreSQL, on generators of its own, and found no wrong answer and no leak.
+
+| what | how much |
+|---|---|
+| Nested outer joins under strict and lenient conditions, with groupings, windows, limits, `WITH` and lateral subqueries | 5,700 answers |
+| The same under six sets of policies on parents and children, and through views with and without barriers | 4,500 answers |
+| Expressions that fail on just the hidden rows | 5,600 answers |
+| `key = (SELECT …)` across 18 types, and subqueries that only seem to read one key | 680 queries |
+| `scripts/fuzz` with `relational_query`, on fresh seeds | 5,000 queries |
+| 17 recurring queries for 5 combinations of role, tenant and zone, through 26 changes of tables, views, functions, enums and policies | 14,800 answers, 6,700 reads of shapes |
+| Queries that differ only in a collation, a scale, an interval's unit or a setting | 1,300 answers |
+| 14 clients with 12 tenants and random time-outs, while workers were killed 14 times and paused 8 times | 4,300 answers, 180 spread scans |
+
+After the faults no query was running or queued, and the memory for statements was at zero. `FairnessTest` now has tenants come and give up at random.
+
+What is left:
+
+- Four answers differed from PostgreSQL 15's. Each had a `ROLLUP` over two columns of a subquery that are the same column. On a reduced case, PostgreSQL 18 answers as the mirror does.
+- DuckDB refuses about one in 70 of these joins, such as one with `(SELECT …) > ALL (array)`. 0.4.0 answers none of those 83 either.
+- A worker that stays paused holds its queries for a minute, until the node replaces it. Spread scans wait too.
+- Stored shapes need 50 million rows, and were only read in the code.

@@ -91,7 +91,8 @@ class FairnessTest {
         var inside = new AtomicInteger();
         IntStream.range(0, 24)
                 .mapToObj(seed -> CompletableFuture.runAsync(
-                        () -> visitAtRandom(new Random(seed), inside), Thread.ofPlatform().daemon()::start))
+                        () -> visitAtRandom(new Random(seed), inside),
+                        Thread.ofPlatform().daemon()::start))
                 .toList()
                 .forEach(CompletableFuture::join);
 
