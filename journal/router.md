@@ -71,6 +71,7 @@ A tester (a model) compared real clusters with PostgreSQL, on generators of its 
 | Nested outer joins under strict and lenient conditions, with groupings, windows, limits, `WITH` and lateral subqueries | 5,700 answers |
 | The same under six sets of policies on parents and children, and through views with and without barriers | 4,500 answers |
 | Expressions that fail on just the hidden rows | 5,600 answers |
+| Policies on tables with covering indexes | 3,500 answers |
 | `key = (SELECT …)` across 18 types, and subqueries that only seem to read one key | 680 queries |
 | `scripts/fuzz` with `relational_query`, on fresh seeds | 5,000 queries |
 | 17 recurring queries for 5 combinations of role, tenant and zone, through 26 changes of tables, views, functions, enums and policies | 14,800 answers, 6,700 reads of shapes |

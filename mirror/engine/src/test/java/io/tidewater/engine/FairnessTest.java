@@ -15,6 +15,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -110,7 +111,7 @@ class FairnessTest {
                 gate.enter(tenant, () -> {
                     if (givesUp) {
                         // It may be let in meanwhile.
-                        Thread.yield();
+                        LockSupport.parkNanos(random.nextInt(100_000));
                         throw new CancellationException();
                     }
                 });
@@ -119,7 +120,7 @@ class FairnessTest {
             }
             try {
                 assertThat(inside.incrementAndGet()).isLessThanOrEqualTo(4);
-                Thread.yield();
+                LockSupport.parkNanos(random.nextInt(100_000));
             } finally {
                 inside.decrementAndGet();
                 gate.leave(tenant);
