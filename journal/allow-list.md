@@ -36,3 +36,18 @@ The age of each pattern, its stamp and its list of earlier tables; `had_forgotte
 - Three statements in that window that drop a column, give its name to the excluded one behind it, and add another.
 - `USING` inside a function in the language SQL, whose text no trigger sees, and an attach or `USING` under `event_triggers = off`.
 - Values that the application itself writes into a mirrored column.
+- A mirrored table that is dropped and made again from excluded values, or given them as a partition, between an uninstall and a dump.
+
+## An independent try
+
+A tester (a model) ran 44 migrations beside a running capture, and 28 each around a `down` and a dump, an uninstall, and an uninstall and a dump. It searched tables, feeds and the store's files for each one's secret.
+It upgraded a cluster of 0.4.0 under writes and a feed reader, with exclusions, a user and views, and one with the built-in source node by node. Nothing was copied again, nothing withheld appeared, and `verify` passed.
+
+| found | done |
+|---|---|
+| A quoted function body was stored, with its literals, once the excluded table or column that it names was renamed. | Names count by the exclusions' patterns too, whether or not they exist. |
+| So was a body that reads an argument whose type is an excluded table's row. | Row types lead to their tables. |
+| A comment before `TYPE`, or `';'` in `USING`, hid that the expression reads an excluded column. | The statement is also read without comments and strings. |
+| A table with an excluded column that took an allowed table's name, between an uninstall and a dump, showed the column. | The rule for missing excluded tables covers it. |
+
+A body that names an excluded thing by a name that it got after the exclusion, and has lost again, is still stored. The other leaks that it found are listed under "Left".

@@ -71,6 +71,17 @@ class AllowListTest extends OnEachVersion {
     }
 
     @Test
+    void commentsAndStringsDoNotHideThatAChangeOfTypeReadsAnExcludedColumn() {
+        excludeKeysAndPasswords();
+        rig.sql("ALTER TABLE users ADD note text DEFAULT ''");
+        rig.start();
+        rig.sql(
+                "ALTER TABLE users ALTER email /* it's wider */ TYPE varchar USING -- for now; see above\n password",
+                "ALTER TABLE users ALTER note TYPE varchar USING note || ';' || password");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", ID));
+    }
+
+    @Test
     void aWildcardLetsInWhatIsNewButNothingThatHasBeenExcluded() throws IOException {
         excludeKeysAndPasswords();
         rig.allowEverythingNew();
@@ -132,6 +143,22 @@ class AllowListTest extends OnEachVersion {
         restartWith();
 
         assertThat(rig.contents()).isEqualTo(Map.of("users", USER, "swapped", ID, "shifted", ID, "sales", ID));
+    }
+
+    @Test
+    void anExcludedColumnStaysOutIfItsTableTakesAnAllowedNameBetweenAnUninstallAndADump() throws Exception {
+        excludeKeysAndPasswords();
+        rig.sql("CREATE TABLE samples (LIKE users INCLUDING ALL)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        uninstallMirror();
+        rig.sql("DROP TABLE samples; ALTER TABLE users RENAME TO samples");
+        rig.reloadFromDump();
+        rig.install();
+        restartWith();
+
+        assertThat(rig.contents()).isEqualTo(Map.of("samples", USER));
     }
 
     @Test

@@ -30,9 +30,35 @@ class FunctionDescriptionTest extends OnEachVersion {
                 CREATE FUNCTION by_sample() RETURNS name LANGUAGE sql AS $$ SELECT attname FROM pg_stats WHERE most_common_vals::text = '{private}' $$;
                 CREATE FUNCTION unread() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'private'; END $$;
                 CREATE FUNCTION by_unread() RETURNS bool RETURN unread() = 'private';
+                CREATE FUNCTION by_argument(p people) RETURNS bool LANGUAGE sql AS $$ SELECT p.ssn = 'private' $$;
+                CREATE FUNCTION by_array(a vault."Odd keys"[]) RETURNS bool LANGUAGE sql AS $$ SELECT a[1].k = 'private' $$;
                 CREATE VIEW calling AS SELECT bound('private');
                 ALTER TABLE people ENABLE ROW LEVEL SECURITY; CREATE POLICY calling ON people USING (id = bound('private'));
                 CREATE FUNCTION harmless() RETURNS int LANGUAGE sql AS 'SELECT max(id) FROM public.people'""");
+
+        Snapshot published = rig.settled();
+        assertThat(published.database().values().toString()).doesNotContain("private");
+        assertThat(text(published, "harmless")).isPresent();
+    }
+
+    @Test
+    void aQuotedBodyStaysOutWhenWhatItNamesIsRenamedOrDropped() throws Exception {
+        rig.sql("""
+                CREATE TABLE keys (k text); CREATE TABLE people (id int PRIMARY KEY, ssn text, pin text); CREATE TABLE staff (id int, pin text);
+                CREATE FUNCTION of_table() RETURNS text LANGUAGE sql AS $$ SELECT k FROM Keys WHERE k = 'private' $$;
+                CREATE FUNCTION of_renamed() RETURNS int LANGUAGE sql AS $$ SELECT id FROM people WHERE ssn = 'private' $$;
+                CREATE FUNCTION of_dropped() RETURNS int LANGUAGE sql AS $$ SELECT id FROM people WHERE pin = 'private' $$;
+                CREATE FUNCTION of_moved() RETURNS int LANGUAGE sql AS $$ SELECT id FROM public.staff WHERE pin = 'private' $$""");
+        rig.set("source.exclude_tables", "keys");
+        rig.set("source.exclude_columns", "people.ssn,*.pin");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql("""
+                ALTER TABLE keys RENAME TO old_keys; ALTER TABLE people RENAME ssn TO number; ALTER TABLE people DROP pin;
+                ALTER TABLE staff RENAME TO crew;
+                CREATE FUNCTION harmless(pin int) RETURNS int LANGUAGE sql AS 'SELECT id AS keys FROM people WHERE id = pin'""");
+        rig.startCapture();
 
         Snapshot published = rig.settled();
         assertThat(published.database().values().toString()).doesNotContain("private");

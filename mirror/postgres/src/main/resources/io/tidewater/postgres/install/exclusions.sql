@@ -186,7 +186,9 @@ END $$;
 -- Notes the columns that a statement has given a type, if a USING in it names a hidden column. Only its text tells.
 CREATE OR REPLACE FUNCTION @mirror@.note_recomputed (root oid, statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  words text := regexp_replace(' ' || lower(statement COLLATE "default") || ' ', '[^[:alnum:]_;]+', ' ', 'g');
+  -- It is read twice: strings may hold the statement itself, and they and comments may interrupt it.
+  bare text := regexp_replace(statement, E'''[^'']*''|--[^\n]*|/[*]([^*]|[*]+[^*/])*[*]+/', ' ', 'g');
+  words text := regexp_replace(' ' || lower((statement || ' ; ' || bare) COLLATE "default") || ' ', '[^[:alnum:]_;]+', ' ', 'g');
   expressions text := (SELECT string_agg(hit[1] || ' ', '') FROM regexp_matches(words, ' using( [^;]*)', 'g') hit);
   recomputed jsonb;
 BEGIN

@@ -79,13 +79,31 @@ BEGIN RETURN QUERY
   GROUP BY 1, 2, 3;
 END $$;
 
--- What a view, an operator or a function in SQL may use.
+-- The names in a quoted body that an exclusion matches. The body keeps them when the table or column is renamed or dropped.
+CREATE OR REPLACE FUNCTION @mirror@.excluded_names (p pg_proc, tables oid[]) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  written text[] := ARRAY(
+    SELECT CASE WHEN strpos(name, '.') = 0 THEN 'public.' ELSE '' END || name
+    FROM regexp_matches(p.prosrc, '[[:<:]](?:from|join)[[:space:]]+([[:alnum:]_."]+)', 'gi') hit,
+      unnest(ARRAY[replace(hit[1], '"', ''), lower(hit[1] COLLATE "C")]) spelling, LATERAL (SELECT spelling COLLATE "default") n(name)
+    WHERE NOT EXISTS (SELECT FROM pg_class WHERE relname = substring(name FROM '[^.]*$')::name AND oid = ANY (tables)));
+BEGIN RETURN QUERY
+  SELECT name FROM unnest(written) name, jsonb_each_text(@mirror@.settings() -> 'excluded_tables') WHERE name ~ value
+  UNION SELECT name || '.' || word FROM unnest(written || ARRAY(SELECT @mirror@.qualified_name(unnest(tables)))) name,
+    @mirror@.body_words(p.oid), jsonb_each(@mirror@.settings() -> 'excluded_columns')
+  WHERE (name || '.' || word) COLLATE "default" ~ (value ->> 'column') AND word::text = ANY (p.proargnames) IS NOT TRUE;
+END $$;
+
+-- What a view, an operator or a function in SQL may use, and the table whose rows a type stands for.
 CREATE OR REPLACE FUNCTION @mirror@.may_use (class regclass, id oid) RETURNS TABLE (catalog regclass, object oid, part integer) LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF class = 'pg_class'::regclass THEN
     RETURN QUERY SELECT * FROM @mirror@.view_uses(id);
   ELSIF class = 'pg_operator'::regclass THEN
     RETURN QUERY SELECT 'pg_proc'::regclass, oprcode::oid, 0 FROM pg_operator WHERE oid = id;
+  ELSIF class = 'pg_type'::regclass THEN
+    RETURN QUERY SELECT 'pg_class'::regclass, typrelid, 0 FROM pg_type WHERE oid = id AND typrelid <> 0
+    UNION ALL SELECT class, greatest(typelem, typbasetype), 0 FROM pg_type WHERE oid = id AND greatest(typelem, typbasetype) >= 16384;
   ELSIF class = 'pg_proc'::regclass AND id >= 16384 THEN
     RETURN QUERY SELECT refclassid::regclass, refobjid, refobjsubid FROM pg_depend WHERE (classid, objid) = (class, id)
     UNION SELECT named.catalog::regclass, named.object, 0 FROM @mirror@.body_words(id), LATERAL (
@@ -114,6 +132,8 @@ BEGIN
         OR (hidden).name IN (SELECT word FROM routines r, @mirror@.body_words(r.oid))
         OR EXISTS (SELECT FROM routines r WHERE @mirror@.has_whole_row(prosqlbody::text, t.oid))
         OR EXISTS (SELECT FROM relations v WHERE relkind = 'v' AND @mirror@.uses_whole_row(v.oid, t.oid)))
+      UNION ALL SELECT format('its text names %s, which is excluded', name) FROM pg_proc p JOIN pg_language l ON l.oid = prolang,
+        @mirror@.excluded_names(p, ARRAY(TABLE tables)) name WHERE p.oid = ANY (ARRAY(SELECT oid FROM routines)) AND lanname = 'sql'
       UNION ALL SELECT format('it may use %s, which is written in %s and may show what is excluded', proname, lanname)
       FROM routines r JOIN pg_language l ON l.oid = prolang WHERE r.oid >= 16384 AND NOT @mirror@.is_transparent(r.oid)
       UNION ALL SELECT format('it may use %s, which may show what is excluded', name) FROM (

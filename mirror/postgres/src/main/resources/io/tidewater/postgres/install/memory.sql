@@ -102,7 +102,7 @@ END $$;
 
 -- A record from another time, under the oids that its tables have now. A restore hands out oids again, so in the same
 -- database a table is allowed only if it has both its oid and its name. In another, only names are left to go by.
--- If an excluded table is not found there, it may be any that has its columns.
+-- If a table that is excluded in whole or in part is not found there, it may be any that has its columns.
 CREATE OR REPLACE FUNCTION @mirror@.located (memory jsonb, same_database boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   WITH present AS MATERIALIZED (SELECT *, jsonb_path_query_array(columns, '$[*] ? (@ != null)') AS shape FROM @mirror@.present_tables()),
@@ -118,8 +118,8 @@ BEGIN RETURN (
     SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg(note::text))) AS note FROM (
       SELECT coalesce(kept, namesake), CASE WHEN kept IS NULL THEN entry - 'relation' ELSE entry END FROM entries
       UNION ALL SELECT id, entry FROM allowed
-      UNION ALL SELECT id, jsonb_build_object('excluded_by', entry -> 'excluded_by') FROM entries JOIN present USING (shape)
-      WHERE NOT same_database AND entry ? 'excluded_by' AND shape_of_namesake IS DISTINCT FROM shape) notes(id, note) GROUP BY id)
+      UNION ALL SELECT id, entry - 'relation' FROM entries JOIN present USING (shape)
+      WHERE NOT same_database AND entry ?| '{excluded_by,hidden}' AND shape_of_namesake IS DISTINCT FROM shape) notes(id, note) GROUP BY id)
   SELECT coalesce(jsonb_object_agg(id, coalesce(entry - 'hidden', '{}') || jsonb_strip_nulls(note) || jsonb_build_object('name', name, 'columns', columns)), '{}')
   FROM present JOIN denied USING (id) LEFT JOIN allowed USING (id));
 END $$;
