@@ -49,3 +49,18 @@ So each word of a body counts as a name, and the names are followed through view
 
 - A transaction that is open while a function is replaced may store a generated value by the old body after the comparison has passed. The audit finds that later.
 - If one transaction renames a type while another creates a function that takes it, the function has the old name for that type until the next poll.
+
+## An independent try
+
+A tester (a model) wrote about 125 functions in the style of a vehicle dashboard, and compared with PostgreSQL: 180 written queries on 18 (136 of them on 15 too), and 1,300 generated ones that nest calls three deep.
+It also changed functions 16 ways under repeated prepared statements, and crashed PostgreSQL with 30 unread changes of functions. No answer was wrong.
+One differed on 15 alone: a `STRICT` body `$1 = ANY ($2)` gives false there for a null and an empty array, and null in 18 and here.
+
+| found | done |
+|---|---|
+| `XX000` when a `STRICT` body with `WITH` got an uncorrelated subquery: the shared copy was defined after a table that read it. | Each use now brings the definition along. |
+| `a > 0 AND 10 / a > b` failed in a select list, in `FILTER` and under `NOT`, by hand as in a function. A caller cannot rewrite a function, so that mattered more. | Short leading terms are tested first, by `CASE`. |
+| `f('mi'::unit)` was refused unless the query read a column of that enum. | A call's arguments may name the enums of its parameters. |
+
+Left: a function with `FROM` or `WITH` computes its arguments even where a `CASE` around the call rules it out, as a subquery by hand does, so it can fail where PostgreSQL answers.
+Casts to composite types, `pg_typeof` in a body, and a few bodies without `FROM` that call a window or a set are refused. `postgres check` lists nothing for a role that could not install.

@@ -175,6 +175,16 @@ public final class Analysis {
         }
     }
 
+    /** Lets one part of the query name these types too. */
+    <T> T knowing(List<SqlType> offered, Supplier<T> part) {
+        List<SqlType> added = offered.stream().filter(columnTypes::add).toList();
+        try {
+            return part.get();
+        } finally {
+            added.forEach(columnTypes::remove);
+        }
+    }
+
     /** A type as the statement's columns have it, if any does. */
     SqlType known(SqlType type) {
         return Stream.concat(columnTypes.stream(), typesInViews.stream())

@@ -7,6 +7,7 @@ import io.tidewater.dialect.function.SourceOverloads.Candidate;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.schema.SourceFunction;
@@ -33,7 +34,19 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
     static Optional<SourceCall> of(ExpressionAnalyzer expressions, Node.Call call) {
         Optional<List<Candidate>> candidates =
                 expressions.scope.arguments() == null ? candidates(expressions.analysis, call) : Optional.empty();
-        return candidates.map(found -> resolve(expressions, call, found));
+        return candidates.map(found -> expressions.analysis.knowing(
+                enums(expressions.analysis, found), () -> resolve(expressions, call, found)));
+    }
+
+    /** An argument may be cast to the enum that it is passed as, though no column of the query has that type. */
+    private static List<SqlType> enums(Analysis analysis, List<Candidate> candidates) {
+        return candidates.stream()
+                .flatMap(each -> each.function().stream())
+                .flatMap(function -> function.signature().parameters().stream())
+                .map(SourceFunction.Parameter::type)
+                .filter(type -> type.name().startsWith("enum("))
+                .map(new DeclaredTypes(analysis)::of)
+                .toList();
     }
 
     Optional<Invocation> invocation(ExpressionAnalyzer site) {

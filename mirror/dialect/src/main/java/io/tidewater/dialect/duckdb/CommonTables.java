@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,8 @@ final class CommonTables {
 
     private static final int MAX_DEPTH = 18;
 
+    private record Repeated(String reader, List<String> definitions) {}
+
     private final PlanWriter plans;
     private final Arms.Tables arms;
     private final Map<CommonTable, String> names = new HashMap<>();
@@ -48,7 +51,7 @@ final class CommonTables {
     /** The tables that are computed once for each run of the query that defines them. */
     private final Set<CommonTable> readOnce = new HashSet<>();
 
-    private final Map<Plan.Select, String> subqueries = new HashMap<>();
+    private final Map<Plan.Select, Repeated> subqueries = new HashMap<>();
     private final Map<CommonTable, Integer> depths = new HashMap<>();
     /** The definitions of deep steps, each after those that it reads. */
     private final List<String> parted = new ArrayList<>();
@@ -124,9 +127,14 @@ final class CommonTables {
         if (withinCorrelated || !isIndependent(query)) {
             return copy(true, writer);
         } else if (!subqueries.containsKey(query)) {
-            subqueries.put(query, part(writer.get()));
+            int before = parted.size();
+            String reader = part(writer.get());
+            subqueries.put(query, new Repeated(reader, List.copyOf(new LinkedHashSet<>(parted.subList(before, parted.size())))));
         }
-        return Objects.requireNonNull(subqueries.get(query));
+        // This use may be in a table that is written later, and so stands ahead of the first use.
+        Repeated repeated = Objects.requireNonNull(subqueries.get(query));
+        parted.addAll(repeated.definitions());
+        return repeated.reader();
     }
 
     boolean isInCopy() {
@@ -231,7 +239,7 @@ final class CommonTables {
                 parted.reversed().forEach(definitions::addFirst);
             }
         }
-        return definitions.isEmpty() ? "" : "WITH RECURSIVE " + String.join(", ", definitions) + " ";
+        return definitions.isEmpty() ? "" : "WITH RECURSIVE " + String.join(", ", new LinkedHashSet<>(definitions)) + " ";
     }
 
     /** The engine cannot flatten one correlation within another across a recursion. */

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes expressions. Those that are known before the query runs become the engine's parameters. */
@@ -214,7 +215,14 @@ final class ExpressionWriter {
         Function<Expr, String> operand = mayJoinByArrays(call) ? value -> flat(value, write(value)) : this::write;
         String sql = syntax.write(call, i -> written.computeIfAbsent(i, _ -> operand.apply(call.argument(i))));
         conditionalDepth -= conditional;
-        return sql;
+        int guards = Guards.of(call).size();
+        if (guards == 0) {
+            return sql;
+        }
+        String test = call.isCallOf(Core.AND) ? " WHEN NOT (%s) THEN false" : " WHEN (%s) THEN true";
+        return IntStream.range(0, guards)
+                .mapToObj(i -> test.formatted(written.get(i)))
+                .collect(Collectors.joining("", "CASE", " ELSE " + sql + " END"));
     }
 
     /** The engine's hash join loses rows if an array is a later key, an earlier one is constant, and some key is null. */
