@@ -36,11 +36,12 @@ The age of each pattern, its stamp and its list of earlier tables; `had_forgotte
 - Three statements in that window that drop a column, give its name to the excluded one behind it, and add another.
 - `USING` inside a function in the language SQL, whose text no trigger sees, and an attach or `USING` under `event_triggers = off`.
 - Values that the application itself writes into a mirrored column.
-- A mirrored table that is dropped and made again from excluded values, or given them as a partition, between an uninstall and a dump.
+- A mirrored table that is dropped and made again from excluded values between an uninstall and a dump.
+- A table that is attached with rows while nothing is installed. It passes for a new partition, even if it was renamed and the record knows its excluded column.
 
 ## An independent try
 
-A tester (a model) ran 44 migrations beside a running capture, and 28 each around a `down` and a dump, an uninstall, and an uninstall and a dump. It searched tables, feeds and the store's files for each one's secret.
+A tester (a model) ran 46 migrations beside a running capture, and 28 each around a `down` and a dump, an uninstall, and an uninstall and a dump. It searched tables, feeds and the store's files for each one's secret.
 It upgraded a cluster of 0.4.0 under writes and a feed reader, with exclusions, a user and views, and one with the built-in source node by node. Nothing was copied again, nothing withheld appeared, and `verify` passed.
 
 | found | done |

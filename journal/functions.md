@@ -52,7 +52,7 @@ So each word of a body counts as a name, and the names are followed through view
 
 ## An independent try
 
-A tester (a model) wrote about 125 functions in the style of a vehicle dashboard, and compared with PostgreSQL: 180 written queries on 18 (136 of them on 15 too), and 1,300 generated ones that nest calls three deep.
+A tester (a model) wrote 120 functions in the style of a vehicle dashboard, and compared with PostgreSQL: 180 written queries on 18 (136 of them on 15 too), and 1,300 generated ones that nest calls three deep.
 It also changed functions 16 ways under repeated prepared statements, and crashed PostgreSQL with 30 unread changes of functions. No answer was wrong.
 One differed on 15 alone: a `STRICT` body `$1 = ANY ($2)` gives false there for a null and an empty array, and null in 18 and here.
 

@@ -129,7 +129,9 @@ final class CommonTables {
         } else if (!subqueries.containsKey(query)) {
             int before = parted.size();
             String reader = part(writer.get());
-            subqueries.put(query, new Repeated(reader, List.copyOf(new LinkedHashSet<>(parted.subList(before, parted.size())))));
+            subqueries.put(
+                    query,
+                    new Repeated(reader, List.copyOf(new LinkedHashSet<>(parted.subList(before, parted.size())))));
         }
         // This use may be in a table that is written later, and so stands ahead of the first use.
         Repeated repeated = Objects.requireNonNull(subqueries.get(query));
@@ -239,7 +241,9 @@ final class CommonTables {
                 parted.reversed().forEach(definitions::addFirst);
             }
         }
-        return definitions.isEmpty() ? "" : "WITH RECURSIVE " + String.join(", ", new LinkedHashSet<>(definitions)) + " ";
+        return definitions.isEmpty()
+                ? ""
+                : "WITH RECURSIVE " + String.join(", ", new LinkedHashSet<>(definitions)) + " ";
     }
 
     /** The engine cannot flatten one correlation within another across a recursion. */

@@ -10,7 +10,7 @@ SELECT id, ratio(km, 0), ratio(km, org - 1), ratio(1, 0), whole(km), whole(2.5),
 SELECT id, exceeds(org - 1, 3), org = 1 OR 10 / (org - 1) > 3, id > 1 AND org <> 2 AND 10 / (org - 2) <> 5 AND 10 / (10 / (org - 2) - 5) < 0 FROM trips ORDER BY id
 SELECT count(*) FILTER (WHERE exceeds(id % 3, 5)), bool_or(unit ~ '^[0-9]+$' AND unit::int > 1) FROM trips WHERE NOT exceeds(org - 1, 3)
 SELECT org, min(org) > 1 AND 10 / (min(org) - 1) > 3, lag(org) OVER (ORDER BY org) > 1 AND 10 / (lag(org) OVER (ORDER BY org) - 1) > 5 FROM trips GROUP BY org ORDER BY org
-SELECT is_paid('team'::plan), is_paid(CAST('free' AS public.plan)), is_paid(lower('FIRM')::plan)
+SELECT above_free('team'::plan), above_free(CAST('free' AS public.plan)), above_free(lower('FIRM')::plan)
 SELECT slug(named_like('C%')), slug(slug(named_like('A%')))
 SELECT whole(1e10)
 SELECT whole('x')

@@ -19,7 +19,7 @@ CREATE FUNCTION strict_or_zero(n numeric) RETURNS numeric LANGUAGE sql STRICT RE
 CREATE FUNCTION within(n numeric, low numeric, high numeric = 1000) RETURNS bool LANGUAGE sql STRICT RETURN n >= low AND n < high;
 CREATE FUNCTION ratio(a numeric, b numeric) RETURNS numeric LANGUAGE sql AS 'SELECT CASE WHEN b = 0 THEN NULL ELSE round(a / b, 2) END';
 CREATE FUNCTION exceeds(a int, b int) RETURNS bool LANGUAGE sql RETURN a > 0 AND 10 / a > b;
-CREATE FUNCTION is_paid(p plan) RETURNS bool LANGUAGE sql RETURN p > 'free';
+CREATE FUNCTION above_free(p plan) RETURNS bool LANGUAGE sql RETURN p > 'free';
 CREATE FUNCTION slug(t text) RETURNS text LANGUAGE sql STRICT AS $$ WITH l AS (SELECT lower(t) AS v) SELECT replace(v, ' ', '-') FROM l $$;
 CREATE FUNCTION named_like(p text) RETURNS text LANGUAGE sql AS 'SELECT name FROM orgs WHERE name LIKE p';
 CREATE FUNCTION whole(n numeric) RETURNS int LANGUAGE sql AS 'SELECT n';
