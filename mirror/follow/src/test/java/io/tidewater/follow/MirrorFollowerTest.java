@@ -467,6 +467,21 @@ class MirrorFollowerTest {
     }
 
     @Test
+    void anEntryFromBeforeAChangeOfTypeThatFormat3DidNotRecordFails() {
+        ColumnType bigint = ColumnType.of(Kind.BIGINT);
+        var retyped = new Column(AMOUNT + Column.ID_STEP, "amount", bigint, true);
+        written.define(new TableSchema(
+                TABLE, 2, "public", "t", List.of(new Column(KEY, "id", bigint, false), retyped), List.of(KEY)));
+        written.publish(0);
+        Function<Integer, List<List<Value>>> read = column -> Scans.rows(
+                Scans.read(node, Database.LIVE),
+                new ScanRequest(TABLE, true, List.of(column), Filter.TRUE, null, List.of()));
+
+        assertThat(read.apply(KEY)).containsExactly(List.of(number(0)));
+        assertFails(Reason.INEXACT, () -> read.apply(retyped.id()));
+    }
+
+    @Test
     void aReadOfTheFeedFailsOnlyIfItBeginsBeforeAnExpiredEntry() {
         long expired = written.position();
         written.compact();

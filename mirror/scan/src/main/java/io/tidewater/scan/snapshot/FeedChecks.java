@@ -16,7 +16,6 @@ import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -91,7 +90,7 @@ final class FeedChecks {
         List<Column> used = table.columns().stream()
                 .filter(column -> request.uses(column.id()))
                 .filter(column -> !feed.past().inherited().isEmpty()
-                        || FormerColumn.of(column).isPresent())
+                        || (column.id() >= Column.ID_STEP && !column.equals(TableSchema.ROW_ID)))
                 .toList();
         if (used.isEmpty()) {
             return;
