@@ -1,6 +1,6 @@
 # What Tidewater promises
 
-This is the list that [the checks](promise-checks.md) go by. It was made at `f873adc3` (0.3.0), and extended for the manual of `6fef4705`.
+This is the list that [the checks](promise-checks.md) go by. It was made at `f873adc3` (0.3.0), and extended for the manuals of `6fef4705` and `00b923ca`.
 
 B rows are the basic requirements, and D rows come from the documents (`docs/NAME.md`). **Where a document narrows a requirement (N rows), the requirement wins.** A breach is a bug even if a page mentions it. A "read" is one statement, cursor or REPEATABLE READ block.
 
@@ -28,8 +28,8 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | N1 | B6 | Only within one database (`live` or `applied`). `read_when_cut_off` gives up order with other sessions; `forget-query-nodes` can let a cut-off node answer behind. A node that has reached no member since its start can be ahead of later reads (D67). | guarantees, operating |
 | N2 | B5 | Reads may be refused (`57P03`) and not just lag: no member in reach, store away, or no apply node for long. | guarantees, operating |
 | N3 | B1 | Two lost disks of a group may lose commits. A restarted voter needs both others up. | guarantees |
-| N4 | B1, B2, B3 | PostgreSQL: only commits that it keeps; a new copy loses feed entries and removes lost commits; a table, partition or column under copy, or a table with a huge row, gives `55000`; some tables are left out; the audit repairs wrong rows after they were served. | postgresql |
-| N5 | B4 | PostgreSQL: only while decoding keeps up; large transactions, partition moves, keyless tables and absent standbys delay all tables. | postgresql |
+| N4 | B1, B2, B3 | PostgreSQL: only commits that it keeps; a new copy removes lost commits, and the feed lacks what never reached the mirror; a table, partition or column under copy, a held table, or one with a huge row, gives `55000`; some tables are left out; the audit repairs wrong rows after they were served. | postgresql |
+| N5 | B4 | PostgreSQL: only while decoding keeps up; large transactions and absent standbys delay all tables. A held table is closed, and its feed's entries come at later positions. | postgresql |
 | N6 | B7 | The bound can be passed by a row or 1 MB a connection. `source.guard=off` lifts it; other tables, running statements and subscriptions add log. | guarantees, postgresql |
 | N7 | B8 | An open transaction is rolled back at 95% of the bound. A row is at most 1/15 of the heaps. | source |
 | N8 | B10 | A read longer than `tables.retention` gets `72000`. | querying |
@@ -88,7 +88,7 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | id | promise | a breach looks like |
 |---|---|---|
 | D34 | B1 to B7 hold; the slot is confirmed only as far as the bucket holds; `current_position()` reads your writes. | As those. |
-| D35 | A table under copy gives `55000`, then appears whole at one position. Copies survive crashes and hold no log. The feed starts with one insert a row. | Partial table; repeats. |
+| D35 | A table under copy gives `55000`, then appears whole at one position. Copies survive crashes and hold no log. The feed gets one insert a row, after a `truncate` if it has older entries. | Partial table; repeats. |
 | D36 | Each listed schema or partition change appears with its transaction or causes a new copy. New tables are mirrored. | Silent difference. |
 | D37 | Every type, omitted large values and duplicates in keyless tables are kept. A huge row stops only its table. | Differing value; capture ends. |
 | D38 | The guard gives `53000` at the bound, even while Tidewater is down. | Log grows; slot lost. |
@@ -122,7 +122,7 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 
 | id | promise | a breach looks like |
 |---|---|---|
-| D54 | A user reads only granted tables and feeds (`42501`); others are out of catalogs. Grants follow renames. `--all` omits tables with row security or column privileges. | Any leak, also through cached answers. |
+| D54 | A user reads only granted tables and feeds (`42501`); others are out of catalogs. Grants follow renames. For tables with row security or column privileges, see D93. | Any leak, also through cached answers. |
 | D55 | Grants and passwords work at once; a revoke reaches open connections in about a second; changes never overwrite each other. | Old access lasts. |
 | D56 | Only the owner sees problems and shapes' text, or stops others' queries. Status pages show no rows. | Leak. |
 | D57 | Off loopback every port has TLS and a credential, bar `/health`. Files and logs are private. | Open port or file. |
@@ -153,10 +153,10 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D67 | A `read_when_cut_off` read is never ahead of other sessions' later reads, unless its node has reached no member since it started. | A later read is behind it. | guarantees |
 | D68 | A view gives the source's answer, or `0A000` for a listed reason, which `tidewater.views` shows. | Other rows or columns; a refusal for no listed reason. | views |
 | D69 | DDL on a view, or on what it reads, shows at its commit. The listed kinds give `55000` for some seconds. Its owner's privileges, comments and foreign keys follow after some seconds. | A view and its rows at different positions; lasting `55000`. | views |
-| D70 | A view reads with its owner's privileges (`42501`), or with `security_invoker` its reader's, also through another view. One over row security or an excluded column is refused. | A hidden row or column shows. | views |
+| D70 | A view reads with its owner's privileges (`42501`), or with `security_invoker` its reader's, also through another view. One over an excluded column is refused. | A hidden row or column shows. | views |
 | D71 | Under `security_barrier` no condition of the reader's sees a hidden row. | An error quotes one. | views |
-| D72 | A view's grant follows a rename and `CREATE OR REPLACE`, and ends with `DROP VIEW`. `--all` and `--schema` omit a view with column privileges on or behind it. A foreign key shows only with grants on both tables. | A leak; a lost grant. | views |
-| D73 | A schema's grant covers what is in a schema of that name, bar restricted tables. A feed is granted apart, and revoked with its table. A grant by name outlasts a new copy. | A leak; a lost grant. | querying |
+| D72 | A view's grant follows a rename and `CREATE OR REPLACE`, and ends with `DROP VIEW`. A foreign key shows only with grants on both tables. | A leak; a lost grant. | views |
+| D73 | A schema's grant covers what is in a schema of that name. A feed is granted apart, and revoked with its table. A grant by name outlasts a new copy. | A leak; a lost grant. | querying |
 | D74 | After `query.access_timeout` a node that is cut off from a working store serves only the owner. It serves on while the store is away for everybody. | A revoked user reads on; `57P03` in an outage. | querying, CHANGELOG |
 | D75 | Until capture has described a PostgreSQL source, reads wait 30 s and get `55000`, unless `query.before_description = serve`. | Text in byte order; `--all` opens row security. | settings, CHANGELOG |
 | D76 | Deleted rows, old values and dropped columns leave target files, indexes and key runs within `tables.purge_within`, and the feed within four thirds of `changes.retention`, while apply runs. | The value is in an object later. | operating |
@@ -176,3 +176,19 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D90 | A follower of the built-in source may capture. The leader takes that back after 1 s of silence or 5 s of lag. | As B1 to B4, or B7. | source |
 | D91 | Rows that share a key's first column are stored together, and no reader can tell. Older tables keep their layout. | As D29. | source |
 | D92 | On separate machines one failed node costs 250 ms for other nodes' clients, 2 s for a query node's own, and 2 s without writes. These are targets, and the manual marks the misses. | An unmarked miss. | guarantees |
+
+## Added after 0.4.0
+
+| id | promise | a breach looks like | where |
+|---|---|---|---|
+| D93 | A user reads a restricted table only by its role's policies and column privileges, unless granted `--unrestricted`. `--as-source` reads what the role may. | Another tenant's row. | security |
+| D94 | Policies give PostgreSQL's rows on every route, also through views, functions and other policies. | As B2; an answer that was kept for another tenant. | row-security |
+| D95 | `SET ROLE`, `SET LOCAL`, `set_config`, savepoints and `DISCARD ALL` act as in PostgreSQL. | A pooled connection keeps the last tenant. | security |
+| D96 | No row of a commit is read under an older policy or privilege than that commit's. A read goes by the newest rule that its node knows, also in `applied`, blocks and cursors. | A revoked role reads on; a laxer policy. | security |
+| D97 | Roles and memberships follow in a second or two, while capture publishes. A membership is checked for each statement. | A former member reads on. | security |
+| D98 | No error and no `EXPLAIN` tells of a hidden row. Feeds, Iceberg and counts are only for those who may read all rows. | Any of them does. | row-security, security |
+| D99 | A SQL function gives the source's answer, by its text at the read's position, or `0A000`. It needs `EXECUTE`, and takes no user past its grants. | Another answer; an old body. | functions |
+| D100 | A feed outlasts a new copy and a change of type. A read with a lower bound gets every entry from there on, or `72000`. | A reader that silently differs from the table; a null for a value. | querying |
+| D101 | After PostgreSQL and capture both restart, positions skip all that a lost history could have used. Nothing is copied, readers of feeds go on, and `min_position` still takes an LSN. | A position twice; a write that is not waited for. | postgresql |
+| D102 | One slow or odd table stalls no other. A held table gives `55000`, and then has exactly the source's rows, with each change in its feed. | A part of its changes; a stall of all. | postgresql, capture |
+| D103 | Once anything is excluded, new tables and columns stay out until they are allowed. Only ordinary tables are mirrored. | A copy of an excluded value; a table that reads as empty. | postgresql |
