@@ -1,6 +1,6 @@
 # Checks of the promises
 
-[The promises](promises.md) were checked by a model that wrote none of the product's code: by recorded runs under faults, and by a review of `6fef4705`, the work that followed 0.3.0.
+[The promises](promises.md) were checked by a model that wrote none of the product's code: by recorded runs under faults, and by a review of `6fef4705`, the work that followed 0.3.0. [The newest check](#the-check-of-row-security-feeds-and-held-tables-from-00b923ca) comes last.
 This page has every run, the failed ones too. [The checks of earlier releases](final-check.md) are apart.
 
 ## How
@@ -382,3 +382,45 @@ Two more testers (models) took the clients and the operator's tools at the same 
 
 **No check followed the last fixes.** Testers tried most of them at `c5bfa062`, without faults under load. The outside checks, the benchmark and the upgrades were not repeated on the final code.
 The four upgrades from 0.2.0 and 0.3.0 passed under traffic at `a3380e44` with the fix `4afe381b`, with 12,554 to 17,426 commits each. In an earlier, void run at a high load, the built-in source's former leader was not healthy 120 s after its restart, which was not traced. A last run reached no check at a load of 200.
+
+## The check of row security, feeds and held tables, from `00b923ca`
+
+A checker (a model) that wrote none of the code made these runs, two at a time on 32 shared cores, at a load of 30 to 420. No commit was lost or doubled, no answer was wrong, and no tenant saw another's row.
+
+The new recorder `tenants` has five pooled connections on each query node, to `live` and `applied`. They switch among 12 tenants with `set_config`, `SET LOCAL`, `SET ROLE`, savepoints and blocks.
+Its policies call SQL functions, one of them `SECURITY DEFINER`, and a child table has an `EXISTS` policy. One table is partitioned, with large values and no key.
+About once a second a commit changes a policy or a function, revokes or grants a privilege or a membership, swaps a table or drops a partition.
+SQLite replays the commits with the policies written out, and a second slot says where each ends. PostgreSQL's own answers check that model, about 1,000 times a run.
+
+`postgres` now takes the skip off a position before it compares a read with the log. It also has three readers that follow feeds from their last position, and must always hold the table's rows.
+`built-in` accepts `72000` for a feed only where a table gave its name away after the read's bound, and demands it where a dropped table had later entries. "Held at once" means `source.max_table_wait = 1ms`.
+
+| commit | checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|---|
+| `00b923ca` | `built-in`, 11 nodes | 140801 | 7: a cut, pauses, a twin query node, a storm, kills of all sources and of all nodes | 47,724 | 19,258 | **Failed** the older check, on 8 reads of feeds that got `72000`. Each asked for a namesake's entries, as the manual now says. The same record held under the new rule, and 13 planted faults were found. |
+| `00b923ca` | `postgres` on 18, held at once | 140802 | 6: cuts, kills, a wipe, a crash of PostgreSQL | 6,317 | 2,411, and 35 feeds | Held. 2,994 more reads got `55000`. |
+| `00b923ca` | `tenants` on 18, held at once | 140803 | 13: pauses, cuts, old disks, a wipe, a kill, a crash of PostgreSQL, `pause apply` | 6,771 | 5,224 | **Failed** the first form of the check, on 9 reads that got `42501` since a policy changed while they ran. The manual says so. The same record held once each such error had to have a change of that policy during its read. 5 planted faults were found. |
+| `00b923ca` | `postgres` on 15 | 140804 | 5: 2 crashes of PostgreSQL and capture together, pauses, a wipe | 5,765 | 2,743, and 37 feeds | Held, through 2 skips of positions. |
+| `00b923ca` | `tenants` on 15, three query nodes, no result cache, fewer changes of rules | 140805 | 11: cuts, kills of the store and of all nodes, a crash of PostgreSQL | 7,071 | 8,639 | Held. At least 737 answers were maintained, and 1,795 came by key. |
+| `00b923ca` | `postgres` on 18, held at once | 140806 | 9: 2 lost slots, 2 failovers, a restore, wipes, a crash of both | 6,860 | 4,879, and 39 feeds | Held. After a restore, reads are compared with the ledger but not with the log. |
+| `00b923ca` | `tenants` on 18, held at once | 140807 | 8, most on capture: kills, a wipe, a lost slot, 2 crashes of both | 6,233 | 8,093 | Held, through 2 skips. |
+| `00b923ca` | `shortcuts` on 18 | 140808 | Kills of capture and apply now and then | | 2,506 | Held. |
+| `aae04731` | `built-in`, 10 nodes | 1408100 | 10: cuts, an old disk, a wipe, a clock jump, a twin source, a storm, a kill of apply | 47,570 | 12,145 | Held. |
+| `aae04731` | `postgres` on 18, held at once | 1408101 | 5: kills, a lost slot | 4,607 | 1,959, and 27 feeds | Held. |
+| Row security's fixes before they landed as `42085815` | `tenants` on 15, held at once | 1408102 | 5: a stop, a pause, a cut, a kill, a crash of PostgreSQL | 3,812 | 5,049 | Held. Capture got no fault, by a mistake in the script that was then mended. |
+| `b3c13722` | `built-in`, `source.max_pending_rows = 100000`, `changes.retention = 30s` | 140811 | 12: kills, pauses, cuts, a wipe, `pause apply` | 30,258 | 12,560 | Held. 512 writes got `53000`. |
+| `b3c13722` | `tenants` on 18, held at once | 1408212 | 14: cuts, pauses, a kill, an old disk, `pause apply` | 4,502 | 6,689 | Held. |
+| `b3c13722` | `migrations` on 15, held at once | 140812 | 2 kills | 238 with DDL | 742 tables | Held. |
+| `000c3d9a` | `postgres` on 15, held at once | 1408311 | 10: kills, wipes, a pause, a lost slot, a crash of PostgreSQL and one of both | 4,252 | 2,944, and 31 feeds | Held, through a skip. |
+| `000c3d9a` | `tenants` on 18, held at once | 1408312 | 13: kills, a wipe, an old disk, a cut, a pause, a lost slot, 4 crashes of PostgreSQL, `pause apply` | 5,163 | 9,655 | Held, through a skip. A policy's function must now have its newest body, as the manual says since `a63aeb65`. |
+
+- A statement that is running when its policy changes can get `42501`, though it has sent no row. PostgreSQL would answer it. That happened 2 to 20 times a run.
+- In run 140801 nothing committed for 33 s and 22 s, after kills of all sources and of all nodes, at a load of 400.
+- In each `built-in` run 5 to 9 reads through Iceberg got errors, such as a node that was down or an expired position. 50 to 67 were answered.
+- A table that is held at once, and keeps getting updates that leave out large values, was closed for most of its run.
+
+| how far | promises |
+|---|---|
+| Held | B1 to B6, D1 to D5, D13, D17 to D20, D23, D24, D34, D35, D95, D96 |
+| In part | B7, D31: pending rows, not the backlog or PostgreSQL's guard. B10: answers, not counts of files. D6 to D9: recovery, not times, and no power cut. D36, D39: the recorders' changes and faults. D37: large values and keyless tables. D52: PyIceberg. D93, D94, D99: `--as-source` and the recorder's 13 statements, with no column privileges, cursors or indexes. D97: within 8 s of commits. D98: one failing expression. D100: no read from before an expired entry, and no unrelated types. D101: restarts, not a restore of the bucket. D102: answers, not delays. |
+| Not checked | B8, B9, B11, B12, D103, and the other D rows |
