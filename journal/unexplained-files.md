@@ -19,7 +19,18 @@ A table under doubt gets the `Gap` of a partition that is being copied. So chang
 
 `maker`, `looks_rebuilt`, `oids_between`, the fields `makers`, `rebuilt` and `doubtful`, and the refill on suspicion went.
 
-**Left.** A partition without a table for large values that is truncated and then unlogged for a while, before capture has looked, is served until it has been compared. A dropped table leaves nothing to look at, so `DROP TABLE` first notes the files of the tables that its text names. One that goes with its schema, or inside a function in the language SQL, is not noted.
+**A truncation on its way.** Neither proof covers a partition without a table for large values. When the look came before the stream had brought its `TRUNCATE`, it was closed in between, and `NightIT` failed on a busy machine.
+
+| option | why not |
+|---|---|
+| A fact in the catalog | We found none that tells a truncation from a rewrite and outlasts `ANALYZE`. |
+| Serve it until the stream reaches the look | Wrong answers after every unseen `SET UNLOGGED`. |
+| Scan the queue, as `LookAhead` does | It misses a streamed truncation that was taken before its commit. |
+| **Note truncations as they are received** | Chosen (`QueuedTruncations`). |
+
+Before it closes such a leaf, capture lets the queue fill to the end of the log (`ComingTruncations`). A full queue or 5 s end the wait, and the leaf is then closed until its truncation comes. The explained file is remembered, since a later notice may tell of it again. The table is still compared.
+
+**Left.** A partition without a table for large values that is both truncated and unlogged for a while, in either order, before capture has looked, is served until it has been compared. One whose truncation is in the stream before it is visible, as while it waits for a synchronous standby, is closed until then. A dropped table leaves nothing to look at, so `DROP TABLE` first notes the files of the tables that its text names. One that goes with its schema, or inside a function in the language SQL, is not noted.
 
 ## Irregular tables
 

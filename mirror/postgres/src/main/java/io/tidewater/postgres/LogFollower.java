@@ -151,9 +151,10 @@ final class LogFollower implements AutoCloseable {
                 catalog,
                 new StoredRows(environment, mirrorWriter, waits, this::atLastCommit),
                 housekeeper::announceView);
-        this.auditor = new SourceAuditor(context.config(), database, receipts, catalog, housekeeper, new Published());
         boolean binary = !hints.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
+        this.auditor = new SourceAuditor(
+                context.config(), database, receipts, catalog, housekeeper, slot.queue(), new Published());
         var lookAhead = new LookAhead(slot.queue());
         this.changes = new ChangeDecoder(
                 catalog,

@@ -15,6 +15,7 @@ import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.slot.SlotReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.testkit.Eventually;
@@ -157,12 +158,14 @@ class AuditTest extends OnEachVersion {
         rig.startCapture();
         SourceDatabase database = SourceDatabase.of(rig.config());
         try (var receipts = new Receipts(database);
+                var slot = new SlotReader(rig.config(), database, inHand, false);
                 var auditor = new SourceAuditor(
                         rig.config(),
                         database,
                         receipts,
                         asleep,
                         new Housekeeper(database, Attributes.NONE, () -> {}),
+                        slot.queue(),
                         null)) {
             receipts.connect();
             Eventually.until("the other node has outlived the receipts of the DDL", () -> {

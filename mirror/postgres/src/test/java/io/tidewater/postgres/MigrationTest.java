@@ -12,6 +12,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -392,6 +393,47 @@ class MigrationTest extends OnEachVersion {
         assertThat(readableAfter(reload, "t", "id int, c int", "wide", "id int PRIMARY KEY, c text"))
                 .containsExactlyInAnyOrder("t", "wide");
         rig.assertMirrored();
+    }
+
+    @Test
+    void aTruncationThatIsOnItsWayClosesNoPartition() {
+        List<String> tables = List.of("emptied", "reloaded", "altered");
+        tables.forEach(table -> rig.sql("""
+                CREATE TABLE # (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE #_1 PARTITION OF # DEFAULT;
+                CREATE TABLE #_0 PARTITION OF # FOR VALUES IN (0); INSERT INTO # VALUES (0), (1)""".replace("#", table)));
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        List<Long> places = new ArrayList<>();
+        for (String statement : List.of(
+                "INSERT INTO emptied VALUES (2)",
+                "TRUNCATE emptied_1",
+                "TRUNCATE reloaded_1; INSERT INTO reloaded VALUES (3)",
+                "TRUNCATE reloaded_1",
+                "TRUNCATE altered_1; INSERT INTO altered VALUES (4)",
+                "ALTER TABLE altered ADD n int")) {
+            rig.sql(statement);
+            places.add(rig.endOfLog());
+        }
+        rig.startCapture();
+        rig.assertMirrored();
+
+        assertThat(places).allSatisfy(place -> assertThat(readableAt(place)).hasSameElementsAs(tables));
+    }
+
+    @Test
+    void aTruncationDoesNotExplainTheNextFileToo() {
+        mirrorAPartition();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql("INSERT INTO t VALUES (2, 1)", "TRUNCATE part", "INSERT INTO t VALUES (1, 1)");
+        rig.startCapture();
+        rig.assertMirrored();
+        rig.unannounced("ALTER TABLE part SET UNLOGGED; UPDATE t SET c = 2; ALTER TABLE part SET LOGGED");
+        rig.sql("CREATE TABLE other (id int)");
+        long end = rig.endOfLog();
+        rig.caughtUp();
+
+        assertThat(readableAt(end)).doesNotContain("t");
     }
 
     /** Makes partitioned tables from pairs of a name and columns, and changes each unseen while capture is down. */

@@ -14,6 +14,7 @@ import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.postgres.slot.MessageQueue;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.table.schema.Refill;
 import java.time.Duration;
@@ -100,6 +101,7 @@ public final class SourceAuditor implements AutoCloseable {
             Receipts receipts,
             MirrorCatalog catalog,
             Copier.Requests requests,
+            MessageQueue queue,
             Mirror mirror) {
         this.environment = database.environment();
         this.catalog = catalog;
@@ -110,7 +112,7 @@ public final class SourceAuditor implements AutoCloseable {
         this.links = new SourceConnections(database);
         this.recheck = new Recheck(config, database, catalog, requests, mirror);
         this.receipts = receipts;
-        this.unseenDdl = new UnseenDdl(environment, catalog, receipts, requests, this::repairUnseen);
+        this.unseenDdl = new UnseenDdl(environment, catalog, receipts, requests, queue, this::repairUnseen);
         this.rowCheck = new RowCheck(environment, mirror, requests, comparedRows, misses);
         this.dueNanos = environment.nanoTime()
                 + Comparators.min(interval, CATALOG_INTERVAL).toNanos();

@@ -13,6 +13,7 @@ import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.SourceTable;
 import io.tidewater.postgres.schema.UnexplainedFiles;
+import io.tidewater.postgres.slot.MessageQueue;
 import io.tidewater.postgres.slot.SlotState;
 import java.time.Duration;
 import java.util.Collections;
@@ -50,6 +51,7 @@ final class UnseenDdl {
     private final Receipts receipts;
     private final Copier.Requests requests;
     private final BiConsumer<MirroredTable, String> onDamage;
+    private final ComingTruncations truncations;
     private final UnseenViews views;
     private final UnseenRoutines routines;
 
@@ -69,6 +71,7 @@ final class UnseenDdl {
             MirrorCatalog catalog,
             Receipts receipts,
             Copier.Requests requests,
+            MessageQueue queue,
             BiConsumer<MirroredTable, String> onDamage) {
         this.environment = environment;
         this.restedNanos = environment.nanoTime();
@@ -76,12 +79,14 @@ final class UnseenDdl {
         this.receipts = receipts;
         this.requests = requests;
         this.onDamage = onDamage;
+        this.truncations = new ComingTruncations(environment, queue, receipts, requests);
         this.views = new UnseenViews(catalog, receipts, requests);
         this.routines = new UnseenRoutines(catalog, receipts, requests);
     }
 
     /** What it changes commits with this transaction. */
     void beforeCommit(long endOfCommit) {
+        truncations.reached(endOfCommit);
         if (endOfCommit <= receipts.firstPlace()
                 || (endOfCommit <= lookedThrough && judgedNotice == receipts.lastBrought())) {
             return;
@@ -199,7 +204,14 @@ final class UnseenDdl {
         boolean redefined = now.redefines(known);
         Set<Long> suspect = UnexplainedFiles.suspects(replaced, known, now.ties(), redefined);
         catalog.unexplainedFiles()
-                .found(table, withOtherFiles(known, suspect, endOfCommit), known, now.ties(), redefined);
+                .found(
+                        table,
+                        withOtherFiles(known, suspect, endOfCommit),
+                        known,
+                        now.ties(),
+                        now.files(),
+                        redefined,
+                        truncations::among);
     }
 
     /** If DDL that is on its way still found a leaf's file or its table for large values, nothing was rewritten before it. */
@@ -248,6 +260,7 @@ final class UnseenDdl {
         }
         Set<Long> replaced = catalog.files().replaced(known.leaves(), now.files());
         catalog.noteFiles(now.files());
-        catalog.unexplainedFiles().found(table, replaced, known, now.ties(), now.redefines(known));
+        catalog.unexplainedFiles()
+                .found(table, replaced, known, now.ties(), now.files(), now.redefines(known), truncations::among);
     }
 }

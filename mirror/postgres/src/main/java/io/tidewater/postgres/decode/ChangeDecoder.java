@@ -23,7 +23,6 @@ import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.Refill;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -147,7 +146,7 @@ public final class ChangeDecoder {
     public void take(char type, Message message) {
         switch (type) {
             case 'I', 'U', 'D' -> row(type, message);
-            case 'T' -> truncate(truncated(message));
+            case 'T' -> truncate(message.readTruncated());
             case 'R' -> relation(RelationLayout.read(message));
             case 'M' -> LoggedNotice.read(message, noticePrefix).ifPresent(this::notice);
             case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
@@ -309,17 +308,6 @@ public final class ChangeDecoder {
         if (!alreadyPublished) {
             copier.unlisted().changed(leaf, listed);
         }
-    }
-
-    /** The tables and partitions that a truncation names. */
-    static Set<Long> truncated(Message message) {
-        int count = message.readInt();
-        message.readByte(); // CASCADE and RESTART IDENTITY, whose effects are listed anyway.
-        Set<Long> leaves = new LinkedHashSet<>();
-        for (int i = 0; i < count; i++) {
-            leaves.add(message.readOid());
-        }
-        return leaves;
     }
 
     void noteTruncation(Set<Long> leaves) {

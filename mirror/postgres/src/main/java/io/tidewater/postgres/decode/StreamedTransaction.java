@@ -72,7 +72,7 @@ final class StreamedTransaction implements AutoCloseable {
         int writer = message.readInt();
         switch (type) {
             case 'I', 'U', 'D' -> pass(writer, bytes, offset, () -> expectedTables.row(type, message));
-            case 'T' -> pass(writer, bytes, offset, () -> expectedTables.truncate(ChangeDecoder.truncated(message)));
+            case 'T' -> pass(writer, bytes, offset, () -> expectedTables.truncate(message.readTruncated()));
             case 'R' ->
                 pass(
                         writer,

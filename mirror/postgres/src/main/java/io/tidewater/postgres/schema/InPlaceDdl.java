@@ -199,7 +199,9 @@ public final class InPlaceDdl {
                                 replaced,
                                 before.source(),
                                 now.ties(),
-                                now.columns().stream().anyMatch(before.source()::isOlderThan)));
+                                notice.files(),
+                                now.columns().stream().anyMatch(before.source()::isOlderThan),
+                                _ -> Set.of())); // A notice's files are older than any later commit.
         catalog.noteFiles(notice.files());
         for (MirroredTable from : attached) {
             known(notice)

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** By table or partition, the file in which PostgreSQL had the rows that the mirror has. No statement brings one back. */
 public final class LeafFiles {
@@ -22,6 +23,10 @@ public final class LeafFiles {
 
     public long of(long leaf) {
         return Objects.requireNonNull(files.get(leaf));
+    }
+
+    boolean has(long leaf, @Nullable Long file) {
+        return Objects.equals(files.get(leaf), file);
     }
 
     public boolean knowsAll(Collection<Long> leaves) {

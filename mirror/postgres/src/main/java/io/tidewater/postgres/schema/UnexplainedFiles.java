@@ -4,7 +4,9 @@ import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -15,13 +17,17 @@ import java.util.stream.Collectors;
  * it has kept its table for large values, which no {@code ALTER TABLE} that rewrites it does. Or it is no partition, and so
  * cannot have been unlogged, and no column's definition has been written.
  *
- * <p>That catalog is ahead of the stream, so the truncation that explains a file may come later.
+ * <p>That catalog is ahead of the stream, so the truncation that explains a file may come later. If it is not yet in sight,
+ * the leaf is closed until it comes.
  */
 public final class UnexplainedFiles {
     private final MirrorCatalog catalog;
 
     /** The leaves that the transaction in hand has truncated. */
     private final Set<Long> truncated = new HashSet<>();
+
+    /** By leaf, the last file that was put down to a truncation. A notice after that may be the first to tell of it. */
+    private final Map<Long, Long> madeByTruncation = new HashMap<>();
 
     /** The leaves that a truncation would open again. */
     private final Set<Long> maybeUnlogged = new HashSet<>();
@@ -35,9 +41,18 @@ public final class UnexplainedFiles {
 
     /**
      * @param known the table as it was described while those leaves had their former files
+     * @param files by leaf, the file that it has now
      * @param redefined whether a column's definition has been written since
+     * @param coming picks the leaves that a later commit truncates, and may wait to learn that
      */
-    public void found(MirroredTable table, Set<Long> leaves, SourceTable known, LogTies now, boolean redefined) {
+    public void found(
+            MirroredTable table,
+            Set<Long> leaves,
+            SourceTable known,
+            LogTies now,
+            Map<Long, Long> files,
+            boolean redefined,
+            UnaryOperator<Set<Long>> coming) {
         Set<Long> suspect = suspects(leaves, known, now, redefined);
         Set<Long> unexplained = Sets.difference(leaves, truncated);
         if (suspect.isEmpty()) {
@@ -52,7 +67,11 @@ public final class UnexplainedFiles {
             return;
         }
         Set<Long> withoutEvidence = redefined ? Set.of() : Sets.filter(suspect, leaf -> !now.hasToast(leaf));
-        Set<Long> closed = Set.copyOf(Sets.difference(suspect, Sets.intersection(withoutEvidence, truncated)));
+        Set<Long> explained = new HashSet<>(Sets.intersection(withoutEvidence, truncated));
+        explained.addAll(Sets.filter(suspect, leaf -> Objects.equals(files.get(leaf), madeByTruncation.get(leaf))));
+        explained.addAll(coming.apply(Set.copyOf(Sets.difference(withoutEvidence, explained))));
+        explained.forEach(leaf -> madeByTruncation.put(leaf, Objects.requireNonNull(files.get(leaf))));
+        Set<Long> closed = Set.copyOf(Sets.difference(suspect, explained));
         maybeUnlogged.removeAll(suspect);
         maybeUnlogged.addAll(Sets.intersection(closed, withoutEvidence));
         maybeTruncated.remove(table.id());
@@ -102,5 +121,8 @@ public final class UnexplainedFiles {
     void forget(MirroredTable table) {
         maybeTruncated.remove(table.id());
         table.source().leaves().forEach(maybeUnlogged::remove);
+        table.source().leaves().stream()
+                .filter(leaf -> catalog.files().has(leaf, madeByTruncation.get(leaf)))
+                .forEach(madeByTruncation::remove);
     }
 }

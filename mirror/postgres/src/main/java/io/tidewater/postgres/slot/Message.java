@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.pgsql.codec.Buffer;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /** A cursor over the fields of one pgoutput message. It is pointed at one message after another. */
 public final class Message {
@@ -56,6 +58,17 @@ public final class Message {
             at++;
         }
         return new String(bytes, start, at++ - start, UTF_8);
+    }
+
+    /** The tables and partitions that a truncation names. */
+    public Set<Long> readTruncated() {
+        int count = readInt();
+        readByte(); // CASCADE and RESTART IDENTITY, whose effects are listed anyway.
+        Set<Long> leaves = new LinkedHashSet<>();
+        for (int i = 0; i < count; i++) {
+            leaves.add(readOid());
+        }
+        return leaves;
     }
 
     public byte[] readSized() {

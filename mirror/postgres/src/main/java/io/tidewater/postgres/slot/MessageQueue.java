@@ -42,6 +42,7 @@ public final class MessageQueue {
 
     private final BlockingQueue<Run> runs = new LinkedBlockingQueue<>();
     private final Semaphore room = new Semaphore(CAPACITY_BYTES);
+    private final QueuedTruncations truncations = new QueuedTruncations();
     private volatile @Nullable RuntimeException failure;
 
     // Of the polling thread.
@@ -52,7 +53,7 @@ public final class MessageQueue {
     private List<byte[]> gathered = new ArrayList<>();
     private long gatheredBytes;
     private int gatheredOffset;
-    private long lastCommit;
+    private volatile long lastCommit;
     private boolean repeated;
 
     /** Of the open transaction: how many messages this reading has brought, and how many any has. */
@@ -128,8 +129,13 @@ public final class MessageQueue {
         if (!describes && (repeated || ++received <= passed)) {
             return;
         }
+        if (type == 'T') {
+            truncations.add(
+                    QueuedTruncations.UNSTREAMED,
+                    new Message().of(message, offset + 1).readTruncated());
+        }
         if (type == 'C') {
-            lastCommit = Buffer.longAt(message, offset + 2 + Long.BYTES);
+            commit(QueuedTruncations.UNSTREAMED, Buffer.longAt(message, offset + 2 + Long.BYTES));
             passed = 0;
         } else if (!describes) {
             passed = received;
@@ -143,18 +149,41 @@ public final class MessageQueue {
             case 'S' -> inBlock = Buffer.intAt(message, offset + 1);
             case 'E' -> inBlock = null;
             // It names the transaction, and then the part of it that is undone.
-            case 'A' -> endStream(Buffer.intAt(message, offset + 1 + Integer.BYTES));
+            case 'A' -> {
+                truncations.forget(Buffer.intAt(message, offset + 1));
+                endStream(Buffer.intAt(message, offset + 1 + Integer.BYTES));
+            }
             case 'c' -> {
-                endStream(Buffer.intAt(message, offset + 1));
-                lastCommit = Buffer.longAt(message, offset + 2 + Integer.BYTES + Long.BYTES);
+                int id = Buffer.intAt(message, offset + 1);
+                endStream(id);
+                commit(id, Buffer.longAt(message, offset + 2 + Integer.BYTES + Long.BYTES));
             }
             default -> streamedMessages.increment();
         }
         if (inBlock != null) {
+            if (type == 'T') {
+                truncations.add(
+                        inBlock,
+                        new Message().of(message, offset + 1 + Integer.BYTES).readTruncated());
+            }
             openStreams.merge(inBlock, (long) message.length, Long::sum);
             streamedLead += message.length;
         }
         gather(message, offset, inBlock == null, stalled);
+    }
+
+    private void commit(int transaction, long end) {
+        truncations.commit(transaction, end);
+        lastCommit = end;
+    }
+
+    public QueuedTruncations truncations() {
+        return truncations;
+    }
+
+    /** Whether nothing more comes until it is polled. */
+    public boolean isStuck() {
+        return failure != null || room.hasQueuedThreads();
     }
 
     private void endStream(int id) {
@@ -170,6 +199,7 @@ public final class MessageQueue {
     /** Called when a reading of the live stream has ended. */
     void loseStreams() throws InterruptedException, SQLException {
         if (!openStreams.isEmpty()) {
+            openStreams.keySet().forEach(truncations::forget);
             openStreams.clear();
             inBlock = null;
             streamedLead = 0;
@@ -210,8 +240,8 @@ public final class MessageQueue {
         gatheredBytes = 0;
     }
 
-    /** The end of the last commit that was added, or where reading began. */
-    long lastCommit() {
+    /** The end of the last commit that was added, or where reading began. Any thread may ask. */
+    public long lastCommit() {
         return lastCommit;
     }
 
