@@ -23,6 +23,7 @@ import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables of many row groups and many rounds. The simulation covers faults, DDL and every type. */
+@Slow
 class ApplyTest {
     private static final Limits SMALL_FILES =
             new Limits(1, 8 << 20, 1_000_000, 12_000, 10_000, 3, 64 << 20, 100, 16, 512);

@@ -25,6 +25,7 @@ import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.Slow;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the committer does with indexes. That they change no answer is tested with the scans and in the simulation. */
+@Slow
 class IndexingTest {
     private static final Limits SMALL_FILES =
             new Limits(1, 1 << 20, 1_000_000, 100_000, 10_000, 3, 64 << 20, 100, 16, 512);

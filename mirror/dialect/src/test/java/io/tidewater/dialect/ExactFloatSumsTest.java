@@ -3,6 +3,7 @@ package io.tidewater.dialect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dialect.value.Moments;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Probe;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @SuppressWarnings("NullAway.Init")
+@Slow
 class ExactFloatSumsTest {
     private static final int GROUPS = 400;
     private static final List<List<Double>> TERMS = new ArrayList<>();

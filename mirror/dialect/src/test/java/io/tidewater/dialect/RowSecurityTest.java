@@ -7,6 +7,7 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.shape.Lookup;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Policies in the plan, against PostgreSQL. */
+@Slow
 class RowSecurityTest {
     private static final Tenant ALICE = new Tenant(
             "alice", Map.of("app.org", "1", "app.orgs", "1,2", "app.uid", "00000000-0000-0000-0000-000000000001"));

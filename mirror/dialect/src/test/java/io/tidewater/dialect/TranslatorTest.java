@@ -11,6 +11,7 @@ import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.corpus.Corpus;
 import java.util.List;
 import java.util.Random;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Slow
 class TranslatorTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """

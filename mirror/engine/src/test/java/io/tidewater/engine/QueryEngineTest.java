@@ -16,6 +16,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The engine on DuckDB's own SQL, which no client can send: what holds even if the translator lets something by. */
+@Slow
 class QueryEngineTest {
     private static final long SPILL_BYTES = 60 << 20;
 

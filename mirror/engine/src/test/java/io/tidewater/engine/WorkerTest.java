@@ -19,6 +19,7 @@ import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Programs;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.SmallBudget;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What runs in the worker, how its rows get there, and what its death costs. */
 @Timeout(300)
+@Slow
 class WorkerTest {
     private static final long HEAVY = 1_000_000_000;
     private static final long HELD_BYTES = 50 << 20;

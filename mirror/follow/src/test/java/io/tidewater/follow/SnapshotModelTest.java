@@ -27,6 +27,7 @@ import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.TableState;
 import io.tidewater.testkit.SeededEnvironment;
+import io.tidewater.testkit.Slow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,6 +44,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random histories, arranged at random by compaction and apply, read through random scans and compared with a replay. */
+@Slow
 class SnapshotModelTest {
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 30));

@@ -8,6 +8,7 @@ import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What capture records of the source's roles, privileges and policies, and when. */
+@Slow
 class AccessRecordTest extends OnEachVersion {
     private static final String SECURED = """
             CREATE TABLE t (id int PRIMARY KEY, secret text); ALTER TABLE t ENABLE ROW LEVEL SECURITY;

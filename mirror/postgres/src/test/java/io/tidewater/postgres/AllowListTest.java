@@ -9,6 +9,7 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once anything is excluded, only what is allowed is mirrored. */
+@Slow
 class AllowListTest extends OnEachVersion {
     private static final List<String> ID = List.of("1");
     private static final List<String> USER = List.of("1|a@x");

@@ -11,6 +11,7 @@ import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Updates, migrations and backups work as they do without a mirror. Where both cannot be had, the table leaves the mirror. */
+@Slow
 class ApplicationWinsTest extends OnEachVersion {
     private static final String KEYED = """
             CREATE TABLE # (id int PRIMARY KEY, v int NOT NULL); CREATE UNIQUE INDEX #_wide ON # (v, id);

@@ -19,6 +19,7 @@ import io.tidewater.postgres.slot.SlotReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Differences that the log never told of are found and repaired, and traffic is never taken for one. */
+@Slow
 class AuditTest extends OnEachVersion {
     private static final int LARGE = 10_000;
 

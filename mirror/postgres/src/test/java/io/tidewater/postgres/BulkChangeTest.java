@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Gauges;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One statement that changes many rows, for each of which capture must look something up.  */
+@Slow
 class BulkChangeTest extends OnEachVersion {
     @Test
     void theUpdatesOfAStreamedTransactionShareTheirLooksIntoTheMirror() throws IOException {

@@ -11,6 +11,7 @@ import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Copies that meet random writes, large transactions and crashes. {@code -Dtidewater.seeds=N} tries more histories. */
+@Slow
 class CopyUnderFaultsTest extends OnEachVersion {
     private static final int ROWS = 8000;
     private static final int CRASHES = 5;

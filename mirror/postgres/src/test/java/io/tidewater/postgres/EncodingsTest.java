@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The log of a database that does not have UTF-8. */
+@Slow
 class EncodingsTest extends OnEachVersion {
     /** Each word has characters of every length that its encoding knows. */
     @ParameterizedTest

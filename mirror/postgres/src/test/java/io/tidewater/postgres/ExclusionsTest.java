@@ -8,6 +8,7 @@ import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The values of an excluded column must not reach the mirror by any road. */
+@Slow
 class ExclusionsTest extends OnEachVersion {
     @Test
     void partitionsAndChildrenKeepTheirParentsExclusions() {

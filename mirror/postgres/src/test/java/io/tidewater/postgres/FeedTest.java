@@ -8,6 +8,7 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the change feed holds, and claims to hold. */
+@Slow
 class FeedTest extends OnEachVersion {
     @Test
     void aNewCopyKeepsTheEntriesBeforeIt() {

@@ -15,6 +15,7 @@ import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A crash empties the table of receipts. */
+@Slow
 class ForgeryAcrossACrashTest {
     @AutoClose
     static final TestPostgres POSTGRES = TestPostgres.start(18);

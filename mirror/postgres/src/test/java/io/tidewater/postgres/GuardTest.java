@@ -17,6 +17,7 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The bound on the log that PostgreSQL holds for the mirror. */
+@Slow
 class GuardTest extends OnEachVersion {
     @Test
     void pastTheBoundTheGuardRefusesWritesUntilTheMirrorHasCaughtUp() {

@@ -8,6 +8,7 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Programs;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Log that capture cannot hold, or that PostgreSQL cannot decode. */
+@Slow
 class HardLogTest extends OnEachVersion {
     private static final int LARGE_BYTES = 40_000_000;
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Whatever worked on a database before it was mirrored works afterwards. Where sessions take turns, any wait fails. */
+@Slow
 class HarmlessTest extends OnEachVersion {
     private static final String NO_WAITS = "SET lock_timeout = '5s'; ";
 

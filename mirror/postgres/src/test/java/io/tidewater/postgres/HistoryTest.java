@@ -23,6 +23,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -51,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "PostgreSQL {0}")
 @ValueSource(ints = {15, 18})
 @Timeout(180)
+@Slow
 class HistoryTest {
     private static final String CHANGED = "because the database's history has changed";
     private static final String LOST_ROWS = "INSERT INTO t SELECT i, 'lost' FROM generate_series(100001, 120000) i";

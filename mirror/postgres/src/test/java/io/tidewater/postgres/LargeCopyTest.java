@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a large table's copy, here a slow one, must not cost the database or the other tables. */
+@Slow
 class LargeCopyTest extends OnEachVersion {
     @ParameterizedTest
     @ValueSource(strings = {"PRIMARY KEY", ""})

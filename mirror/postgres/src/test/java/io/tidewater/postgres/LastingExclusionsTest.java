@@ -21,6 +21,7 @@ import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was excluded stays out, whatever happens to the guard, the installation or the table's name. */
+@Slow
 class LastingExclusionsTest extends OnEachVersion {
     private static final List<String> ID = List.of("1");
 

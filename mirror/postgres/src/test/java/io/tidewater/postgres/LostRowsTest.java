@@ -7,8 +7,10 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import org.junit.jupiter.api.Test;
 
+@Slow
 class LostRowsTest extends OnEachVersion {
     @Test
     void onlyTheTableThatHasLostAFileIsCopiedAgain() {

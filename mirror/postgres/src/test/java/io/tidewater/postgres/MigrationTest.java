@@ -10,6 +10,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** DDL beside other DDL, open writers and copies. No change may be lost over it. */
+@Slow
 class MigrationTest extends OnEachVersion {
     private static final String UPDATE_WHILE_UNLOGGED =
             "ALTER TABLE #_1 SET UNLOGGED; UPDATE # SET c = '2'; ALTER TABLE #_1 SET LOGGED";

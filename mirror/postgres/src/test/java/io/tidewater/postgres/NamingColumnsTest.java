@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.NamingColumn;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A regclass or the like prints as a name that changes without a trace in the log, so none is stored. */
+@Slow
 class NamingColumnsTest extends OnEachVersion {
     @Test
     void noTypeThatHoldsANameIsStored() {

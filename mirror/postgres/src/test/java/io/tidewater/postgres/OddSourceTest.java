@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** An extension protects a table from DDL, or a managed service lacks a function. */
+@Slow
 class OddSourceTest extends OnEachVersion {
     private static final String PROTECT = """
             CREATE FUNCTION protect() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN

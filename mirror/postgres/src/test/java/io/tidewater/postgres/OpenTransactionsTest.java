@@ -8,6 +8,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that PostgreSQL streams while they are open, which here is from about 500 rows. */
+@Slow
 class OpenTransactionsTest extends OnEachVersion {
     private static final String LARGE = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 4000) i)";
 

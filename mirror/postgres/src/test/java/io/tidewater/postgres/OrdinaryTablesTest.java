@@ -8,12 +8,14 @@ import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Only what is known to be an ordinary table, on a server of a tested version, is mirrored. */
+@Slow
 class OrdinaryTablesTest extends OnEachVersion {
     /** Two of PostgreSQL's own extensions get the names and the lists of tables that Citus and TimescaleDB have. */
     private static final String STAND_INS = """

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.testkit.Slow;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Installing gives no role a new power, whether or not the mirror's own role is a superuser. */
+@Slow
 class OtherRolesTest extends OnEachVersion {
     /** Sequences count outside transactions. */
     private static final String WITNESS = """

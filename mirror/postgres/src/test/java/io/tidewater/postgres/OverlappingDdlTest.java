@@ -9,6 +9,7 @@ import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test looks at the very position of the later commit, before any fresh description can have mended it. */
+@Slow
 class OverlappingDdlTest extends OnEachVersion {
     private static final String WEAK_DDL = "ALTER TABLE s.t ALTER note SET STATISTICS 500";
 

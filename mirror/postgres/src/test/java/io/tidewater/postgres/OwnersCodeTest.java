@@ -3,11 +3,13 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The functions that an owner can attach to a table never run as the mirror's role, here a superuser. */
+@Slow
 class OwnersCodeTest extends OnEachVersion {
     /** Sequences count outside transactions. It also tries each way back to the session's own role. */
     private static final String WITNESS = """

@@ -15,6 +15,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies under traffic, and crashes of capture and of the database. */
+@Slow
 class RecoveryTest extends OnEachVersion {
     private static final int FIRST_VALUE_OF_INSERT = 13;
 

@@ -11,6 +11,7 @@ import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,6 +20,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** A rewritten column or an attached partition is read from the source while its table keeps its id, its feed and the rest. */
+@Slow
 class RefillTest extends OnEachVersion {
     @Test
     void theOtherColumnsStayReadable() throws SQLException {

@@ -19,6 +19,7 @@ import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two capture nodes on one database. The slot looks unused while the first catches up or resumes. */
+@Slow
 class SecondNodeTest extends OnEachVersion {
     @Test
     void aNodeThatReadAnOldHeadLeavesTheSlotAlone() throws Exception {

@@ -7,6 +7,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Random migrations copy and rename what is excluded, beside restarts, uninstalls and moves. Set {@code -Dseed} for others. */
+@Slow
 class SeededLeaksTest extends OnEachVersion {
     private static final String SECRET = "hunter2";
     private static final List<String> TABLES = List.of("keys", "users", "log", "plain", "spare", "other");

@@ -8,6 +8,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * commit, each table that the mirror serves must be as PostgreSQL had it then. The audit samples no rows, and a repair
  * fails the test. {@code -Dtidewater.seeds=N -Dtidewater.first_seed=M} tries other histories.
  */
+@Slow
 class SeededMigrationsTest extends OnEachVersion {
     private static final int SESSIONS = 3;
     private static final int ROUNDS = 3;

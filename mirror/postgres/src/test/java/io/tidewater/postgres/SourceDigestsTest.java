@@ -8,11 +8,13 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.testkit.Slow;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** DDL after the snapshot of {@code verify} or the audit must not pass for a difference, nor writes for DDL. */
+@Slow
 class SourceDigestsTest extends OnEachVersion {
     @Test
     void rowsThatAUserSeesCountThoughTheyAreNotInTheTablesFile() {

@@ -10,6 +10,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Connections that fall silent without closing. */
+@Slow
 class StallTest extends OnEachVersion {
     @Test
     void aStreamThatStallsIsOpenedAgain() throws IOException {

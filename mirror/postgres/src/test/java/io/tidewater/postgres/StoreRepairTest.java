@@ -25,6 +25,7 @@ import io.tidewater.table.state.Span;
 import io.tidewater.table.state.VersionEntry;
 import io.tidewater.table.state.VersionReader;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
+@Slow
 class StoreRepairTest extends OnEachVersion {
     @Test
     void aLostCatalogCostsACopyAndNeitherGrantsNorExclusions() throws IOException {

@@ -9,6 +9,7 @@ import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The kinds of change that other mirrors have got wrong. Unless a test says otherwise, none may need a new copy. */
+@Slow
 class StreamTest extends OnEachVersion {
     private static final String LARGE = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 1000) i)";
 

@@ -10,6 +10,7 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Settings, encodings and kinds of DDL that few databases have. */
+@Slow
 class UnusualDatabasesTest extends OnEachVersion {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -26,6 +26,7 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What released versions installed is taken over by capture. */
+@Slow
 class UpgradeTest extends OnEachVersion {
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0"})

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routine DDL needs no new copy, and what only looks like it still gets one. */
+@Slow
 class UpkeepTest extends OnEachVersion {
     @ParameterizedTest
     @ValueSource(strings = {", PRIMARY KEY (at, id)", ""})

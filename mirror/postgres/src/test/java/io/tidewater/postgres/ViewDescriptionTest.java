@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What capture publishes of views, and when. */
+@Slow
 class ViewDescriptionTest extends OnEachVersion {
     @Test
     void aViewIsDescribedAgainAfterDdlThatChangedNothing() {

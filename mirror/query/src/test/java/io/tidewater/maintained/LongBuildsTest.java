@@ -15,6 +15,7 @@ import io.tidewater.objects.ObjectInfo;
 import io.tidewater.table.state.StoredShapes;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Builds that move from snapshot to snapshot, and their checkpoints. Answers are compared with a node's that only scans. */
+@Slow
 class LongBuildsTest {
     private static final String BY_ACCOUNT =
             "SELECT status, count(*), max(amount) FROM orders WHERE account = ?::int GROUP BY 1 ORDER BY 1";

@@ -8,6 +8,7 @@ import io.tidewater.follow.MirrorFollower;
 import io.tidewater.follow.ShopHistory;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random shapes under random changes. Each answer is compared with PostgreSQL's, and most with a scan's too. */
+@Slow
 class MaintainedDifferentialTest {
     private static final int PANELS = 12;
     private static final int ROUNDS = Integer.getInteger("rounds", 40);

@@ -21,6 +21,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which queries get a shape, and what ends one. */
+@Slow
 class MaintainedQueriesTest {
     private static final String BY_ACCOUNT =
             "SELECT status, count(*), sum(amount) FROM orders WHERE account = ?::int GROUP BY 1 ORDER BY 1";

@@ -4,6 +4,7 @@ import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.consensus.Syncs.Sync;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A power cut keeps only what was synced: a file's bytes by a sync of the file, and its name by one of its folder. */
+@Slow
 class DurabilityTest {
     private static final long RARELY = 1L << 30;
     private static final long OFTEN = 64 << 10;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.tidewater.base.Role;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old, empty and damaged disks. */
+@Slow
 class RecoveryTest {
     private static final long RARELY = 1L << 30;
     private static final long OFTEN = 64 << 10;

@@ -4,6 +4,7 @@ import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Role;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A member is replaced, on an empty disk at another address, while its old process runs. */
 @Isolated("Ratis's hooks are global")
 @Execution(ExecutionMode.SAME_THREAD)
+@Slow
 class ReplacementTest {
     private static final long RARELY = 1L << 30;
     /** Several election timeouts: ample for a forbidden commit to happen. */

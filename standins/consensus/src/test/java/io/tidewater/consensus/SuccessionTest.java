@@ -3,6 +3,7 @@ package io.tidewater.consensus;
 import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Isolated("Ratis's hooks are global")
 @Execution(ExecutionMode.SAME_THREAD)
+@Slow
 class SuccessionTest {
     private static final long RARELY = 1L << 30;
     private static final long OFTEN = 64 << 10;

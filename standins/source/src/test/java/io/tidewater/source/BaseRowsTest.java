@@ -9,6 +9,7 @@ import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A source whose tables lie over base rows must answer as one that was loaded with them does. */
+@Slow
 class BaseRowsTest {
     private record Row(int a, String b) {}
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Gauges;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Slow
 class BoundsTest {
     private static final String TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, note text)";
     private static final String INSERT = "INSERT INTO t VALUES (?, ?)";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.ResultRows;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that build on commits which have given up their locks before they were durable. */
+@Slow
 class HotRowsTest {
     private static final int CLIENTS = 12;
     private static final String TABLES = """

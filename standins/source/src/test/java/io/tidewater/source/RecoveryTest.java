@@ -6,6 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts, failovers and bad disks. A node that stops here flushes nothing, so it is as if it had crashed. */
+@Slow
 class RecoveryTest {
     private static final String TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, note text)";
     /** Small enough that the log is purged behind snapshots in these tests. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.testkit.JavaProcess;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Small requests that stand for much memory. The source runs in a process of its own, with a heap of 256 MB. */
+@Slow
 class SmallHeapTest {
     @Test
     void eachSucceedsOrIsRefusedAndTheNodeLives(@TempDir Path directory) throws Exception {

@@ -10,6 +10,7 @@ import io.tidewater.base.Role;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.S3Location;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node moves to another port and an empty folder, while its old process runs on or returns. */
+@Slow
 class ReplacedNodeTest {
     private static final List<String> KEYS =
             IntStream.range(0, 20).mapToObj(Integer::toString).toList();

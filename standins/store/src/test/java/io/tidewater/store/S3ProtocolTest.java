@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Secret;
 import io.tidewater.objects.S3Location;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -36,6 +37,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The AWS SDK with its default settings, as Spark uses it: chunked bodies, trailing checksums and 100-continue. */
+@Slow
 class S3ProtocolTest {
     private static final String BUCKET = "tidewater";
 

@@ -7,6 +7,7 @@ import io.tidewater.base.Node;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.testkit.ObjectStoreContract;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Four nodes, so that one is no voter and some reads find no local copy. */
 @Execution(ExecutionMode.SAME_THREAD) // One test counts the requests that a node gets.
+@Slow
 class StoreContractTest extends ObjectStoreContract {
     private static TestStore nodes;
     private static S3ObjectStore connection;

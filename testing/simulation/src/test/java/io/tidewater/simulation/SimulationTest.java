@@ -2,10 +2,12 @@ package io.tidewater.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.Slow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Slow
 class SimulationTest {
     private static final int SEEDS = 200;
 

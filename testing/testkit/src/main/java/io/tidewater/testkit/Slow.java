@@ -7,7 +7,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import org.junit.jupiter.api.Tag;
 
-/** Leaves a test out of {@code scripts/test quick}. It is for a class that takes over ten seconds. */
+/** Leaves a test out of {@code scripts/test quick}. It is for a class that takes over twenty seconds, or mirrors a real PostgreSQL. */
 @Target({ElementType.TYPE, ElementType.METHOD})
 @Retention(RetentionPolicy.RUNTIME)
 @Inherited

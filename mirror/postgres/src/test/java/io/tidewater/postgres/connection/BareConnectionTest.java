@@ -3,11 +3,13 @@ package io.tidewater.postgres.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
+@Slow
 class BareConnectionTest {
     @Test
     void logsInAsTheDriverDoesAndSetsNothing() throws Exception {

@@ -13,6 +13,7 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.connection.SourceUrl;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceZones;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.time.ZoneId;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The two servers have different releases of the time zone database, and neither need be the JDK's. */
 @ParameterizedClass(name = "PostgreSQL {0}")
 @ValueSource(ints = {15, 18})
+@Slow
 class ZoneWatchTest {
     private static final long YEAR = 31_556_952;
 

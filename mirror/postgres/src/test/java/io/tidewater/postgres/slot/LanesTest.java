@@ -11,6 +11,7 @@ import io.tidewater.postgres.connection.Tasks;
 import io.tidewater.postgres.history.Trace;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
+@Slow
 class LanesTest {
     private final ClusterConfig config =
             ClusterConfig.generate(List.of(), Map.of("source.url", "postgresql://localhost/postgres"));

@@ -13,6 +13,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Which position each statement reads, and what the client is told of it. */
+@Slow
 class ReadsTest {
     private static final String COUNT = "SELECT count(*), tidewater_position() FROM numbers";
     private static final String ENDLESS = "SELECT n FROM generate_series(1, 1000000000000) n";

@@ -20,6 +20,7 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several people on one node: runaway queries, limits and grants. */
 @Timeout(300)
+@Slow
 class SharingTest {
     /** It differs from session to session, so that none waits for the answer of another. */
     private static final String RUNAWAY =
