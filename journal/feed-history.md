@@ -47,4 +47,4 @@ A tester (a model) ran 144 random changes of type, name, key and columns on six 
 Left: on an upgraded table, a bound above zero from before the table was created fails though nothing is lost. Places are not checked for a partition, or beside an excluded column that the log lacks. A bound of type `float8` is not checked. What 0.4.0 merged to null stays null.
 By reading, the removal of pins is sound: every answer about a slot counts only after a later look at the floor, and no clock takes part in that.
 
-Of 1,000 new seeds of the simulation, 7300284 failed: with one thread of work and no cache of keys, apply did not catch up within 30 s. With the limit lifted in a scratch copy it did, and every other check held. Why it is so slow was not found.
+Of 1,000 new seeds of the simulation, 7300284 failed: with one thread of work and no cache of keys, apply did not catch up within 30 s. With the limit lifted in a scratch copy it did, and every other check held. [The cause](bugs/apply-late-after-faults.md) is older than these changes.
