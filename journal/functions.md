@@ -63,4 +63,5 @@ One differed on 15 alone: a `STRICT` body `$1 = ANY ($2)` gives false there for 
 | `f('mi'::unit)` was refused unless the query read a column of that enum. | A call's arguments may name the enums of its parameters. |
 
 Left: a function with `FROM` or `WITH` computes its arguments even where a `CASE` around the call rules it out, as a subquery by hand does, so it can fail where PostgreSQL answers.
+Any `SECURITY DEFINER` function does so with the arguments that are known early, to [hide its rows](row-security.md#an-independent-try).
 Casts to composite types, `pg_typeof` in a body, and a few bodies without `FROM` that call a window or a set are refused. `postgres check` lists nothing for a role that could not install.

@@ -72,9 +72,10 @@ restrictive policies and views. It compared answers with those of PostgreSQL 15 
 
 Seventeen more queries that fail on hidden rows, in `WITH`, `LATERAL` and `HAVING`, agreed. A policy that casts to a domain is refused.
 
-**One leak is open.** Take a `SECURITY DEFINER` function `h(k, x)` with the body `SELECT 0 * count(*) FROM p WHERE id = k AND CASE WHEN tenant = 2 THEN x > 0 END`. For another tenant,
-`SELECT h(id, 1 / (id - 2)) FROM o WHERE id = 2` fails just if row 2 is tenant 2's. PostgreSQL computes the argument first, and so always fails. The cure is to compute such arguments
-behind a barrier before the body. Refusing every argument that can fail would also refuse `f(auth.uid())`.
+**One leak was found.** Take a `SECURITY DEFINER` function `h(k, x)` with the body `SELECT 0 * count(*) FROM p WHERE id = k AND CASE WHEN tenant = 2 THEN x > 0 END`. For another tenant,
+`SELECT h(id, 1 / (id - 2)) FROM o WHERE id = 2` failed just if row 2 was tenant 2's. PostgreSQL computes the argument first, and so always fails. A setting that fails to cast leaked in the same way.
+Now the parts of an argument that are known early become parameters of the engine, even within a branch, so `f(auth.uid())` still works. An argument that can fail after that is refused if the body reads a table.
+Computing it behind a barrier would serve more calls, but needs a new step below every clause that can hold a call, and was not built. Policies are left alone: their arguments are not the caller's.
 
 **Which definitions are the newest.** A policy held at every position, but its helper did not, so a stricter body never reached a paused `applied`.
 Making all functions the newest would change old answers that guard nothing. Refusing wherever a definition differs would close `applied` after each migration. So the newest holds only for what

@@ -54,7 +54,17 @@ final class FunctionInliner {
                         && call.getKey().arguments().stream().anyMatch(argument -> argument.contains(value::equals)));
     }
 
-    private Expr inline(ExpressionAnalyzer site, Invocation call) {
+    /** A policy is as trusted as the function, and has a barrier of its own, within which the function's rows narrow the scan. */
+    private boolean hidesRows(Invocation call) {
+        return call.sql().definer() && !analysis.policies.areOpen();
+    }
+
+    private Invocation settled(Invocation call) {
+        return hidesRows(call) ? DefinerArguments.settled(call) : call;
+    }
+
+    private Expr inline(ExpressionAnalyzer site, Invocation written) {
+        Invocation call = settled(written);
         var standIns = new StandIns(site, call);
         Invocation plain = standIns.invocation();
         Expr value = call.sql().returnsSet()
@@ -65,8 +75,10 @@ final class FunctionInliner {
             // The engine would not run it anew for each call.
             throw FunctionCatalog.refusal(call.function(), "it calls a volatile function in a subquery or beside FROM");
         }
-        // A policy has a barrier of its own, within which the function's rows should narrow the table's scan.
-        boolean hides = call.sql().definer() && !analysis.policies.areOpen();
+        boolean hides = hidesRows(call);
+        if (hides) {
+            DefinerArguments.check(plain, Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()));
+        }
         return standIns.restore(plain.collated(hides ? Barrier.atSubqueries(value) : value));
     }
 
@@ -83,7 +95,7 @@ final class FunctionInliner {
         if (call.sql().returnsSet() && call.arguments().stream().anyMatch(StandIns::isVolatile)) {
             throw FunctionCatalog.refusal(call.function(), "it returns a set and has a volatile argument");
         }
-        Input rows = call.sql().returnsSet() ? set(call).asInput(analysis.functions) : oneRow(site, call);
+        Input rows = call.sql().returnsSet() ? set(settled(call)).asInput(analysis.functions) : oneRow(site, call);
         List<NamedValue> columns = new ArrayList<>(rows.names().columns());
         columns.replaceAll(column -> column.name().isEmpty() ? column.named(name) : column);
         if (!numbered) {
@@ -140,12 +152,14 @@ final class FunctionInliner {
     private Rows set(Invocation call) {
         Rows rows = analysis.bodies.analyze(call, body -> declared(call, query(call, body)));
         List<Expr> present = Strictness.conditions(call);
-        // A policy is as trusted as the function, and should narrow its scans by the result.
-        boolean hides = call.sql().definer() && !analysis.policies.areOpen();
+        boolean hides = hidesRows(call);
         if (present.isEmpty() && !hides) {
             return rows;
         }
         Input all = rows.asInput(analysis.functions);
+        if (hides) {
+            DefinerArguments.check(call, all.plan());
+        }
         Input shown = hides ? analysis.views.fenced(all) : all;
         return new Rows(
                 Plan.Select.of(shown.plan(), present, List.of()).arranged(Plan.Arrangement.ordered(shown.order())),
@@ -234,7 +248,7 @@ final class FunctionInliner {
     }
 
     /** Whether it asks one table for one value of its primary key, and so needs no limit. */
-    private static boolean isByKey(Plan.Select select) {
+    static boolean isByKey(Plan.Select select) {
         if (!(select.from() instanceof Plan.Scan scan)
                 || scan.table().primaryKey().isEmpty()) {
             return false;

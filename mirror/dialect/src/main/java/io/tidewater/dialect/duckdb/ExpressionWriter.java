@@ -90,6 +90,7 @@ final class ExpressionWriter {
             case Expr.Each each ->
                 "list_transform(" + write(each.array()) + ", lambda e: " + withoutSubqueries(() -> write(each.body()))
                         + ")";
+            case Call call when call.isCallOf(Core.UP_FRONT) -> parameter(call);
             case Call call ->
                 early && !Evaluator.alwaysFails(call) ? parameter(call) : isLongList(call) ? hashed(call) : call(call);
             case Aggregate aggregate -> aggregate(Frames.safe(aggregate));

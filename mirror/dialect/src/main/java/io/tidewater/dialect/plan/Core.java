@@ -66,6 +66,9 @@ public final class Core {
     public static final Operation RELABEL =
             Operation.sql("relabel", "$0").computedBy(a -> a.get(0)).drifting(Drift.NONE);
 
+    /** A value that is known early, and is computed before the query runs even if it stands in a branch. */
+    public static final Operation UP_FRONT = Operation.sql("up_front", "$0").computedBy(a -> a.get(0));
+
     /** The engine's cast, where that gives PostgreSQL's value or fails. */
     public static final Operation CONVERT =
             Operation.of("convert", Core::writeCast).computedBy(a -> a.get(0));

@@ -18,7 +18,7 @@ import java.util.Set;
  * Expressions that fail here for no row, and so may be computed for a hidden one. An operation counts only if it is listed.
  * It is not enough that PostgreSQL's never fails, since the mirror refuses some values.
  */
-final class Leakproof {
+public final class Leakproof {
     private static final Set<Operation> OPERATIONS = Set.of(
             Core.AND,
             Core.OR,
@@ -59,7 +59,8 @@ final class Leakproof {
         return value instanceof Call call && call.operation().has(Operation.Trait.CONDITIONAL);
     }
 
-    private static boolean holdsAtTop(Expr value) {
+    /** Whether it holds if all of its children do. */
+    public static boolean holdsAtTop(Expr value) {
         return switch (value) {
             case Call call ->
                 OPERATIONS.contains(call.operation())

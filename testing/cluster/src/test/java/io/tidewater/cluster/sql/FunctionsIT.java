@@ -352,6 +352,58 @@ class FunctionsIT {
         }
     }
 
+    /** Each body comes to {@code x} for the org 2, and not for 3. */
+    @Test
+    void whetherAnArgumentOfADefinerFailsTellsNothingOfItsRows() throws SQLException {
+        change("""
+                CREATE FUNCTION probe(k int, x int) RETURNS bigint STABLE SECURITY DEFINER
+                  RETURN (SELECT count(*) FROM orgs WHERE id = k AND CASE WHEN name = 'birch' THEN x > 0 END);
+                CREATE FUNCTION probes(k int, x int) RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER
+                  AS $$ SELECT id FROM orgs WHERE id = k AND CASE WHEN name = 'birch' THEN x > 0 END $$;
+                CREATE FUNCTION probe_all(k int, x int[]) RETURNS bigint STABLE SECURITY DEFINER
+                  RETURN (SELECT count(*) FROM orgs WHERE id = k AND CASE WHEN name = 'birch' THEN id = ANY (x) END);
+                CREATE FUNCTION probe_through(k int, x int) RETURNS bigint STABLE SECURITY DEFINER RETURN probe(k, x);
+                CREATE FUNCTION probe_nothing(x int) RETURNS int SECURITY DEFINER RETURN x + 1""");
+        for (Connection each : List.of(source, live)) {
+            update(each, "SET probe.good = '2'; SET probe.bad = 'x'; SET probe.list = '{2,3}'");
+        }
+        for (String org : List.of("2", "3")) {
+            for (String query : List.of(
+                    "SELECT probe(id, 1 / (id - @)) FROM trips WHERE id = @",
+                    "SELECT probes(id, 1 / (id - @)) FROM trips WHERE id = @",
+                    "SELECT p FROM trips, probes(id, 1 / (id - @)) p WHERE id = @",
+                    "SELECT probe_through(id, 1 / (id - @)) FROM trips WHERE id = @",
+                    "SELECT probe(@, (SELECT id FROM trips))",
+                    "SELECT probe(@, (SELECT 1 / (id - 1) FROM trips WHERE id = 1))")) {
+                assertThat(failure(live, query.replace("@", org)))
+                        .as(query)
+                        .startsWith("0A000")
+                        .contains("can fail");
+            }
+            for (String query : List.of(
+                    "SELECT probe(@, current_setting('probe.bad')::int)",
+                    "SELECT probe(@, current_setting('probe.good')::int)",
+                    "SELECT probe(@, 1 / (current_setting('probe.good')::int - 2))",
+                    "SELECT probe(@, (SELECT current_setting('probe.bad')::int))",
+                    "SELECT probe(@, (SELECT current_setting('probe.good')::int))",
+                    "SELECT probe(@, (SELECT org FROM trips WHERE id = current_setting('probe.good')::int))",
+                    "SELECT probe(@, 1 / 0)",
+                    "SELECT * FROM probes(@, current_setting('probe.bad')::int)",
+                    "SELECT * FROM probes(@, current_setting('probe.good')::int)",
+                    "SELECT probe_all(@, current_setting('probe.bad')::int[])",
+                    "SELECT probe_all(@, current_setting('probe.list')::int[])",
+                    "SELECT probe_through(@, current_setting('probe.bad')::int)",
+                    "SELECT probe_through(@, current_setting('probe.good')::int)",
+                    "SELECT probe(id, coalesce(org, 1)), probe_nothing(6 / id) FROM trips WHERE id = @",
+                    "SELECT probe(@, max(6 / id)) FROM trips",
+                    "SELECT probe(id, x) FROM (SELECT id, 6 / id AS x FROM trips WHERE id = @) t",
+                    "SELECT probe(id, x) FROM (SELECT id, 1 / (id - @) AS x FROM trips WHERE id = @) t",
+                    "SELECT p FROM (SELECT id, 1 / (id - @) AS x FROM trips WHERE id = @) t, probes(id, x) p")) {
+                aCallGetsTheAnswerOrTheErrorOfPostgres(query.replace("@", org));
+            }
+        }
+    }
+
     @Test
     void noFunctionReadsPastTheGrantsOfAUserOfTheMirror() throws SQLException {
         change("""

@@ -1,0 +1,106 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.duckdb.Carriers;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.PlanMapper;
+import io.tidewater.dialect.rewrite.Leakproof;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * No argument may fail within the body of a {@code SECURITY DEFINER} function, or the error would tell that a hidden row came
+ * that far. What is known early is computed before the query runs, and anything else that can fail is refused.
+ */
+final class DefinerArguments extends PlanMapper {
+    private DefinerArguments() {}
+
+    /** The call, with the early parts of each argument computed up front where that leaves nothing in it to fail. */
+    static Invocation settled(Invocation call) {
+        return call.with(call.arguments().stream()
+                .map(argument -> {
+                    Expr settled = new DefinerArguments().one(argument);
+                    return canFail(settled) ? argument : settled;
+                })
+                .toList());
+    }
+
+    /** @param body with the arguments of the {@link #settled} call in it */
+    static void check(Invocation call, Plan body) {
+        if (call.arguments().stream().noneMatch(DefinerArguments::canFail)) {
+            return;
+        }
+        List<Plan> own = steps(body);
+        own.removeAll(steps(Plan.Select.of(Plan.Values.ONE_ROW, call.arguments(), List.of())));
+        if (own.stream().anyMatch(Plan.Scan.class::isInstance)) {
+            throw FunctionCatalog.refusal(
+                            call.function(),
+                            "it reads tables as its owner, and has an argument that depends on rows and can fail")
+                    .withHint("Compute the argument in a subquery in FROM, and pass its column.");
+        }
+    }
+
+    @Override
+    protected Plan replace(Plan step) {
+        return within(step);
+    }
+
+    @Override
+    protected Expr one(Expr value) {
+        if (value instanceof Expr.Subquery subquery) {
+            Plan.Select query = subquery.query();
+            // A copy of a common table would have no definition.
+            return query.commonTables().isEmpty() ? super.one(value) : value;
+        } else if (value.children().isEmpty() || value instanceof Aggregate || value.isCallOf(Core.UP_FRONT)) {
+            return value;
+        } else if (!value.isKnownEarly()) {
+            return value.map(this::one);
+        } else if (isTried(value)) {
+            return value;
+        }
+        return Carriers.canCarry(value.type())
+                ? Call.of(Core.UP_FRONT, value.type(), value)
+                : Core.when(one(Core.isNull(value)), Expr.nothing(value.type()), value);
+    }
+
+    /** Whether it is the form for a value that cannot be handed to the engine, which computes it again once Java has. */
+    private static boolean isTried(Expr value) {
+        List<Expr> parts = value.children();
+        return value.isCallOf(Core.CASE)
+                && parts.size() == 3
+                && parts.get(1).isNull()
+                && parts.getFirst().isCallOf(Core.UP_FRONT)
+                && parts.getFirst().children().equals(List.of(Core.isNull(parts.getLast())));
+    }
+
+    private static boolean canFail(Expr argument) {
+        return canFail(argument, false);
+    }
+
+    /** @param inSubquery outside one, an aggregate is the caller's, and the body gets only its result */
+    private static boolean canFail(Expr value, boolean inSubquery) {
+        if (value.isCallOf(Core.UP_FRONT) || isTried(value) || (value instanceof Aggregate && !inSubquery)) {
+            return false;
+        }
+        boolean holds = value instanceof Expr.Subquery subquery
+                ? (Leakproof.holdsAtTop(value) || FunctionInliner.isByKey(subquery.query()))
+                        && steps(subquery.query()).stream().noneMatch(DefinerArguments::canFail)
+                : Leakproof.holdsAtTop(value) || value.isCallOf(Core.ROW) || value.isCallOf(Core.ARRAY);
+        return !holds || value.children().stream().anyMatch(child -> canFail(child, inSubquery));
+    }
+
+    private static boolean canFail(Plan step) {
+        return step instanceof Plan.Series || step.expressions().stream().anyMatch(each -> canFail(each, true));
+    }
+
+    private static List<Plan> steps(Plan plan) {
+        List<Plan> steps = new ArrayList<>();
+        plan.walk(steps::add);
+        plan.commonTables().forEach(table -> table.plan().walk(steps::add));
+        return steps;
+    }
+}
