@@ -24,6 +24,12 @@ A star never lets in what an exclusion has named. So `*` gives about the behavio
 
 A table that is attached with rows takes its parent out of the mirror unless it is allowed. Loading and attaching is routine, but it is also how a backup would get in, and a partitioned table without one partition would answer wrongly.
 
+When an older record supersedes a fresh one, as after an uninstall, `recall_arrivals` applies that rule to the partitions that the record knows. Unknown ones pass: closing a table for each partition that was created on schedule would be the common case.
+
+## `USING`
+
+No trigger gets the expression's tree, so its text is judged. A column is withheld if its `USING` names a withheld column or may read further (`reads_further`). Functions are not looked into, since a body can build its query. Operators and casts in C pass, because `citext` and `hstore` overload `=` and `||`.
+
 ## What went
 
 The age of each pattern, its stamp and its list of earlier tables; `had_forgotten`, `unwatched_copies`, `namesakes`, `ever_named`, `brought_along`, `remember_by_names` and the aliases of tables. The SQL is no shorter for it: the rules for dumps, attached tables and `USING` are new.
@@ -37,7 +43,8 @@ The age of each pattern, its stamp and its list of earlier tables; `had_forgotte
 - `USING` inside a function in the language SQL, whose text no trigger sees, and an attach or `USING` under `event_triggers = off`.
 - Values that the application itself writes into a mirrored column.
 - A mirrored table that is dropped and made again from excluded values between an uninstall and a dump.
-- A table that is attached with rows while nothing is installed. It passes for a new partition, even if it was renamed and the record knows its excluded column.
+- A table that is both made and attached while nothing is installed, or a withheld one that is renamed and attached before a dump. It passes for a new partition.
+- `USING` while nothing is installed, and a cast of the database's own that a change of type applies without naming a type of the database's own.
 
 ## An independent try
 

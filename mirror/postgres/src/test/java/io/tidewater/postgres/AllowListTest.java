@@ -84,6 +84,73 @@ class AllowListTest extends OnEachVersion {
     }
 
     @Test
+    void aChangeOfTypeThatMayReadBeyondMirroredColumnsWithholdsItsColumn() throws IOException {
+        excludeKeysAndPasswords();
+        rig.sql("""
+                ALTER TABLE users ADD a text, ADD b text, ADD c text, ADD d text, ADD e text, ADD f text, ADD g text;
+                CREATE FUNCTION "Key of"(int) RETURNS text LANGUAGE sql AS 'SELECT key FROM keys WHERE id = $1';
+                CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = "Key of");
+                CREATE TYPE wrapped AS (key text);
+                CREATE FUNCTION wrap(int) RETURNS wrapped LANGUAGE sql AS 'SELECT key FROM keys';
+                CREATE CAST (int AS wrapped) WITH FUNCTION wrap;
+                CREATE PROCEDURE migrate() LANGUAGE plpgsql AS $$ BEGIN
+                  ALTER TABLE users ALTER email TYPE text USING lower(users.email); END $$""");
+        rig.start();
+        rig.sql(
+                "ALTER TABLE users ALTER a TYPE text USING \"Key of\" /* ; */ (id), ALTER email TYPE varchar USING upper(email)",
+                "ALTER TABLE users ALTER b TYPE text USING (id).wrap::text",
+                "ALTER TABLE users ALTER c TYPE text USING ### id",
+                "ALTER TABLE users ALTER d TYPE text USING id::wrapped::text",
+                "ALTER TABLE users ALTER e TYPE text USING table_to_xml('keys', true, true, '')::text",
+                "ALTER TABLE users ALTER f TYPE text USING users::text",
+                "ALTER TABLE users ALTER g TYPE text USING to_jsonb(users.*)::text",
+                "CALL migrate()");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER));
+
+        restartWith("source.allow_columns", "users.a");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|a@x|hidden")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatIsWithheldStaysOutIfItIsAttachedWhileNothingIsInstalled(boolean dumps) throws Exception {
+        excludeKeysAndPasswords();
+        rig.sql("""
+                CREATE TABLE of_keys (LIKE keys) PARTITION BY LIST (id); CREATE TABLE of_users (LIKE users) PARTITION BY LIST (id);
+                CREATE TABLE of_backup (id int, copy text) PARTITION BY LIST (id);
+                CREATE TABLE notes AS SELECT 1 AS id; CREATE TABLE of_notes (id int, later text) PARTITION BY LIST (id);
+                CREATE TABLE log (id int) PARTITION BY LIST (id); CREATE TABLE log_1 PARTITION OF log FOR VALUES IN (1)""");
+        rig.start();
+        rig.sql("CREATE TABLE backup (id, copy) AS TABLE keys; ALTER TABLE notes ADD later text DEFAULT 'hidden'");
+        Eventually.until("the mirror has recorded that", () -> {
+            String record = rig.settled().database().topic(Exclusions.RECORD).toString();
+            return record.contains("public.backup");
+        });
+        rig.stopCapture();
+        uninstallMirror();
+        rig.sql("""
+                ALTER TABLE of_keys ATTACH PARTITION keys DEFAULT; ALTER TABLE of_backup ATTACH PARTITION backup DEFAULT;
+                ALTER TABLE users RENAME TO people; ALTER TABLE of_users ATTACH PARTITION people DEFAULT;
+                ALTER TABLE of_notes ATTACH PARTITION notes DEFAULT;
+                ALTER TABLE log_1 RENAME TO log_old; CREATE TABLE log_2 PARTITION OF log FOR VALUES IN (2);
+                INSERT INTO log VALUES (1), (2)""");
+        if (dumps) {
+            rig.reloadFromDump();
+        } else {
+            rig.sql("ALTER TABLE notes RENAME TO old_notes");
+        }
+        rig.install();
+        restartWith();
+        List<String> log = List.of("1", "2");
+        assertThat(rig.contents()).isEqualTo(Map.of("of_users", USER, "of_notes", ID, "log", log));
+
+        rig.sql("ALTER TABLE of_backup DETACH PARTITION backup");
+        restartWith();
+        assertThat(rig.contents())
+                .isEqualTo(Map.of("of_users", USER, "of_notes", ID, "log", log, "of_backup", List.of()));
+    }
+
+    @Test
     void aWildcardLetsInWhatIsNewButNothingThatHasBeenExcluded() throws IOException {
         excludeKeysAndPasswords();
         rig.allowEverythingNew();

@@ -183,13 +183,46 @@ BEGIN
   END IF;
 END $$;
 
--- Notes the columns that a statement has given a type, if a USING in it names a hidden column. Only its text tells.
+-- A text's words and its signs ( . *, in lower case and each between spaces.
+CREATE OR REPLACE FUNCTION @mirror@.tokens (text text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+  SELECT regexp_replace(regexp_replace(' ' || lower(text COLLATE "default") || ' ', '[(.*]', E' \\& ', 'g'), '[^[:alnum:]_(.*]+', ' ', 'g')
+$$;
+
+-- Whether an expression on a table may read more than the columns that it names: through a function, operator or cast
+-- of the database's own, a built-in function that runs a query or reads a file, or the whole row. Any namesake counts.
+CREATE OR REPLACE FUNCTION @mirror@.reads_further (root oid, expression text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  tokens text := @mirror@.tokens(expression);
+  columns text[] := ARRAY(SELECT @mirror@.tokens(attname) FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped);
+BEGIN
+  RETURN expression ~* 'U&"' OR tokens ~ ' ([a-z]+_to_xml[a-z_]*|ts_rewrite|pg_read_[a-z_]*file|lo_get|loread) [(]'
+    OR EXISTS (SELECT FROM pg_proc, @mirror@.tokens(proname) name
+      WHERE oid >= 16384 AND (strpos(tokens, name || '(') > 0 OR strpos(tokens, '.' || name) > 0))
+    -- Extensions in C overload the common operators.
+    OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE lanname NOT IN ('c', 'internal') AND p.oid IN (
+      SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(expression, oprname::text COLLATE "default") > 0
+      UNION ALL SELECT castfunc FROM pg_cast c JOIN pg_type t ON t.oid IN (castsource, casttarget) WHERE c.oid >= 16384
+        AND (strpos(tokens, @mirror@.tokens(typname)) > 0 AND t.oid >= 16384
+          OR t.oid = castsource AND t.oid >= 16384 AND t.oid IN (SELECT atttypid FROM pg_attribute WHERE attrelid = root))))
+    -- The table's name stands for its row, unless it qualifies a column or is the name of one.
+    OR EXISTS (SELECT FROM pg_class, @mirror@.tokens(relname) name, unnest((string_to_array(tokens, name))[2:]) rest
+      WHERE oid = root AND CASE WHEN rest ^@ '.' THEN NOT EXISTS (SELECT FROM unnest(columns) own WHERE (rest || ' ') ^@ ('.' || own))
+        ELSE name <> ALL (columns) END);
+END $$;
+
+-- Notes the columns that a statement has given a type, if a USING in it names a hidden column, or if their own may read
+-- further. Only its text tells.
 CREATE OR REPLACE FUNCTION @mirror@.note_recomputed (root oid, statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   -- It is read twice: strings may hold the statement itself, and they and comments may interrupt it.
   bare text := regexp_replace(statement, E'''[^'']*''|--[^\n]*|/[*]([^*]|[*]+[^*/])*[*]+/', ' ', 'g');
   words text := regexp_replace(' ' || lower((statement || ' ; ' || bare) COLLATE "default") || ' ', '[^[:alnum:]_;]+', ' ', 'g');
   expressions text := (SELECT string_agg(hit[1] || ' ', '') FROM regexp_matches(words, ' using( [^;]*)', 'g') hit);
+  -- The clauses whose USING may read further. A call stack names the functions that run the statement, which are no part of it.
+  reaching text[] := ARRAY(SELECT replace(regexp_replace(' ' || lower(clause) || ' ', '[^[:alnum:]_]+', ' ', 'g'), ' set data ', ' ')
+    FROM regexp_split_to_table((statement || ' ; ' || bare) COLLATE "default",
+      E';|\nPL/pgSQL function |,\\s*(?=(alter|add|drop)\\s+["\\w])', 'i') clause
+    WHERE CASE WHEN clause ~* E'\\mtype\\M.*\\musing\\M' THEN @mirror@.reads_further(root, substring(clause FROM E'(?i)\\musing\\M.*')) END);
   recomputed jsonb;
 BEGIN
   WITH columns AS MATERIALIZED (
@@ -197,7 +230,8 @@ BEGIN
     FROM @mirror@.judge_columns(root, false))
   SELECT jsonb_agg(to_jsonb(hidden) || '{"patterns": [""]}') INTO recomputed FROM columns
   WHERE mirrored AND strpos(replace(words, ' set data ', ' '), spelling || 'type ') > 0
-    AND EXISTS (SELECT FROM columns WHERE NOT mirrored AND strpos(expressions, spelling) > 0);
+    AND (EXISTS (SELECT FROM columns WHERE NOT mirrored AND strpos(expressions, spelling) > 0)
+      OR EXISTS (SELECT FROM unnest(reaching) clause WHERE strpos(clause, spelling || 'type ') > 0));
   IF recomputed IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, jsonb_build_object('hidden', recomputed)::text]))
   FROM unnest(@mirror@.parts(root)) part JOIN pg_class c ON c.oid = part WHERE relkind <> 'f' AND @mirror@.owns(part);

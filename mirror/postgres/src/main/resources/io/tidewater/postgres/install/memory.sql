@@ -124,6 +124,33 @@ BEGIN RETURN (
   FROM present JOIN denied USING (id) LEFT JOIN allowed USING (id));
 END $$;
 
+-- No trigger saw what was attached since an older record was made. A partition with rows that it knows as withheld
+-- keeps its root out, and a column that it withholds in a partition is withheld in the root. Other partitions are new.
+CREATE OR REPLACE FUNCTION @mirror@.recall_arrivals (memory jsonb, same_database boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE tables jsonb;
+BEGIN
+  WITH entries AS MATERIALIZED (SELECT key, value FROM jsonb_each(memory) WHERE key ~ '^[0-9]+$'),
+  known AS MATERIALIZED (
+    SELECT id, pg_partition_root(id)::oid AS root, coalesce(by_oid.value, by_name.value) AS entry, by_oid.key IS NOT NULL AS same_table
+    FROM @mirror@.present_tables() LEFT JOIN entries by_oid ON same_database AND by_oid.key = id::text
+      LEFT JOIN entries by_name ON by_name.value ->> 'name' = name
+    WHERE pg_partition_root(id) <> id AND coalesce(by_oid.key, by_name.key) IS NOT NULL),
+  shown AS MATERIALIZED (
+    SELECT root, (hidden).number, (hidden).name FROM (SELECT DISTINCT root FROM known) roots, @mirror@.judge_columns(root, false) WHERE mirrored),
+  notes(id, note) AS (
+    SELECT id, '{"excluded_by": [""]}'::jsonb FROM known
+    WHERE CASE WHEN @mirror@.allowances('tables', entry -> 'allowed_by', '{}', false) = '{}' THEN @mirror@.has_rows(id) END
+    UNION SELECT root, jsonb_build_object('relation', root, 'hidden',
+      ARRAY[(number, name, coalesce(nullif((hidden).patterns, '{}'), '{""}'))::@mirror@.hidden_column])
+    FROM known JOIN shown USING (root), @mirror@.judge_columns(id, false)
+    WHERE CASE WHEN name <> (hidden).name THEN false WHEN NOT mirrored AND (hidden).patterns <> '{}' THEN true
+      -- A table that was renamed has lost its list of later columns.
+      WHEN NOT mirrored OR same_table AND entry -> 'later' -> (hidden).number::text = '[]' THEN @mirror@.has_rows(id) END)
+  SELECT jsonb_object_agg(id, (coalesce(@mirror@.recorded(id), '{}') - 'seen') || jsonb_strip_nulls(to_jsonb(note))) INTO tables FROM (
+    SELECT id, @mirror@.merge_notes(id, array_agg(note::text) || @mirror@.recorded(id)::text) FROM notes GROUP BY id) merged(id, note);
+  IF tables IS NOT NULL THEN PERFORM @mirror@.keep('remembered', @mirror@.remembered() || tables); END IF;
+END $$;
+
 -- Takes in what remember once returned. All that either record excludes stays out. If this database has since begun a
 -- record of its own, as after an uninstall or a restore, then only what the older one allows is allowed.
 CREATE OR REPLACE FUNCTION @mirror@.recall (memory jsonb, same_database boolean) RETURNS void LANGUAGE plpgsql AS $$
@@ -139,6 +166,7 @@ BEGIN
     FROM jsonb_each(@mirror@.remembered()) own FULL JOIN jsonb_each(@mirror@.located(memory, same_database)) older USING (key),
       LATERAL (SELECT coalesce(CASE WHEN supersedes THEN older.value ELSE own.value END, '{}')
         || jsonb_strip_nulls(to_jsonb(@mirror@.merge_notes(key::oid, ARRAY[own.value::text, older.value::text]))) OFFSET 0) merged(entry);
+    IF supersedes THEN PERFORM @mirror@.recall_arrivals(memory, same_database); END IF;
     PERFORM @mirror@.remember(false);
   END IF;
 END $$;
