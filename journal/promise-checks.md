@@ -413,6 +413,9 @@ SQLite replays the commits with the policies written out, and a second slot says
 | `b3c13722` | `migrations` on 15, held at once | 140812 | 2 kills | 238 with DDL | 742 tables | Held. |
 | `000c3d9a` | `postgres` on 15, held at once | 1408311 | 10: kills, wipes, a pause, a lost slot, a crash of PostgreSQL and one of both | 4,252 | 2,944, and 31 feeds | Held, through a skip. |
 | `000c3d9a` | `tenants` on 18, held at once | 1408312 | 13: kills, a wipe, an old disk, a cut, a pause, a lost slot, 4 crashes of PostgreSQL, `pause apply` | 5,163 | 9,655 | Held, through a skip. A policy's function must now have its newest body, as the manual says since `a63aeb65`. |
+| `064fc4dc` | `built-in` | 1458460 | 12 | 29,378 | 21,955 | Held. This and the next two ran after the last fixes. |
+| `064fc4dc` | `postgres` | 1458461 | 7: a cut, a lost slot, kills, a pause, wipes | 4,369 | 2,168, and 31 feeds | Held. |
+| `064fc4dc` | `tenants` | 1458462 | 15 | 3,997 | 7,944 | Held. |
 
 - A statement that is running when its policy changes can get `42501`, though it has sent no row. PostgreSQL would answer it. That happened 2 to 20 times a run.
 - In run 140801 nothing committed for 33 s and 22 s, after kills of all sources and of all nodes, at a load of 400.

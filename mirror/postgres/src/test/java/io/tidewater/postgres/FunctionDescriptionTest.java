@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.sql.Connection;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What capture publishes of functions, and when. */
+@Slow
 class FunctionDescriptionTest extends OnEachVersion {
     @Test
     void theTextOfAFunctionThatMayReadWhatIsExcludedStaysOut() {

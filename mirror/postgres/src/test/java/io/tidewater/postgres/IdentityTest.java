@@ -7,6 +7,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** Grants know a table by its first id. So one table keeps that through every new copy, and no other gets it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Slow
 class IdentityTest extends OnEachVersion {
     @Test
     @Order(1) // Before the server has ever crashed.

@@ -14,12 +14,14 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A slip in the cluster's file must cost neither the slot nor a table's feed. */
+@Slow
 class MistypedSettingsTest extends OnEachVersion {
     @Test
     void captureRefusesAnEmptyStoreAndATableThatIsNotThere() throws IOException {

@@ -10,6 +10,7 @@ import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A change of type casts the stored values of a generated column, which its expression then may not give. */
+@Slow
 class RetypedGeneratedColumnsTest extends OnEachVersion {
     private static final String COLUMNS = """
             price numeric(10, 2), tax numeric(10, 2) GENERATED ALWAYS AS (price * 0.0825) STORED,
