@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.TopN;
 import java.util.List;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param parameters for the engine's {@code $1}, {@code $2} and so on: Boolean, Long, Double or String. The SQL casts
  *     each to its type.
  * @param scans by the index of their {@link ScanPlan}
+ * @param evaluator knows what the parameters stand for, so that a function which acts is not called again
  */
-public record Binding(List<@Nullable Object> parameters, List<ScanBounds> scans) {
+public record Binding(List<@Nullable Object> parameters, List<ScanBounds> scans, Evaluator evaluator) {
 
     /**
      * The rows that a scan may leave out. Unless its table {@linkplain Catalog#appliesFilters applies filters}, the SQL checks

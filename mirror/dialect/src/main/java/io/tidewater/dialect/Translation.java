@@ -9,12 +9,14 @@ import java.util.function.Function;
  * A query in the engine's dialect. It is immutable, and depends on its {@link Translator.Request} alone.
  *
  * @param plan what the SQL was written from
+ * @param narrowed the same plan, with the conditions that its scans test moved into them
  * @param guarded the relations that its reader needs grants on, which leaves out most that only a view reads
  * @param hidesRows whether its scans read rows that its reader may learn nothing of, not even their number
  * @param isVolatile whether two runs on the same rows with the same binding may differ
  */
 public record Translation(
         Plan.Select plan,
+        Plan.Select narrowed,
         String sql,
         List<SqlType> parameterTypes,
         List<ResultColumn> columns,

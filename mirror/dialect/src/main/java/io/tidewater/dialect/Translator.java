@@ -21,7 +21,9 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.schema.SourceFunction;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -139,14 +141,15 @@ public final class Translator {
             boolean hidesRows,
             Predicate<Relation.Table> appliesFilters,
             int attempt) {
-        PlanWriter.Written written = PlanWriter.write(ScanFilters.apply(plan, appliesFilters), attempt);
+        Plan.Select narrowed = ScanFilters.apply(plan, appliesFilters);
+        PlanWriter.Written written = PlanWriter.write(narrowed, attempt);
         List<PlanWriter.Read> scans = written.scans();
         List<ScanHints> hints =
                 Pushdown.of(plan, scans.stream().map(PlanWriter.Read::scan).toList());
         List<ScanPlan> scanPlans = IntStream.range(0, scans.size())
                 .mapToObj(i -> new ScanPlan(
                         i,
-                        scans.get(i).scan().table(),
+                        scans.get(i).scan(),
                         scans.get(i).outputs(),
                         hints.get(i).semiJoins()))
                 .toList();
@@ -154,6 +157,7 @@ public final class Translator {
         SourceIds.keepApartFromCatalog(plan, scanPlans);
         return new Translation(
                 plan,
+                narrowed,
                 written.sql(),
                 parameterTypes,
                 columns,
@@ -166,11 +170,13 @@ public final class Translator {
 
     private static Binding bind(Evaluator evaluator, List<Expr> parameters, List<ScanHints> hints) {
         List<@Nullable Object> values = new ArrayList<>();
+        Map<Expr, @Nullable Object> known = new HashMap<>();
         for (Expr parameter : parameters) {
             Object value = evaluator.value(parameter);
+            known.put(parameter, value);
             values.add(value == null ? null : Carriers.write(value, parameter.type()));
         }
         return new Binding(
-                values, hints.stream().map(scan -> scan.bind(evaluator)).toList());
+                values, hints.stream().map(scan -> scan.bind(evaluator)).toList(), evaluator.knowing(known));
     }
 }

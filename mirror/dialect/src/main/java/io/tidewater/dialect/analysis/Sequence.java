@@ -73,6 +73,10 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
         return Call.of(PLACE, SqlType.INT8);
     }
 
+    public static boolean isPlace(Expr value) {
+        return value.isCallOf(PLACE);
+    }
+
     /** The same, for rows whose place is in this value. */
     Sequence placed(Expr place) {
         return new Sequence(concat(tables, List.of(SortKey.ascending(place))), keys, whole);

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,28 +19,39 @@ import org.jspecify.annotations.Nullable;
 /** Computes the expressions that are {@linkplain Expr#isKnownEarly known early}, or those of one row. */
 public final class Evaluator {
     /** For expressions that need no {@link Execution}. */
-    public static final Evaluator OF_CONSTANTS = new Evaluator(null, null, Evaluator::noRow);
+    public static final Evaluator OF_CONSTANTS = new Evaluator(null, Map.of(), null, Evaluator::noRow);
 
     private static final int COPIES_OF_ARGUMENTS = 2;
 
     private final @Nullable Execution execution;
+    private final Map<Expr, ? extends @Nullable Object> known;
     private final @Nullable Object element;
 
     private final Function<Slot, @Nullable Object> row;
 
-    private Evaluator(@Nullable Execution execution, @Nullable Object element, Function<Slot, @Nullable Object> row) {
+    private Evaluator(
+            @Nullable Execution execution,
+            Map<Expr, ? extends @Nullable Object> known,
+            @Nullable Object element,
+            Function<Slot, @Nullable Object> row) {
         this.row = row;
+        this.known = known;
         this.execution = execution;
         this.element = element;
     }
 
     public static Evaluator of(Execution execution) {
-        return new Evaluator(execution, null, Evaluator::noRow);
+        return new Evaluator(execution, Map.of(), null, Evaluator::noRow);
+    }
+
+    /** One that takes these values of expressions that are known early, and does not compute them again. */
+    public Evaluator knowing(Map<Expr, ? extends @Nullable Object> values) {
+        return new Evaluator(execution, values, element, row);
     }
 
     /** One that also computes what reads these values of slots. */
     public Evaluator over(Function<Slot, @Nullable Object> slots) {
-        return new Evaluator(execution, element, slots);
+        return new Evaluator(execution, known, element, slots);
     }
 
     /** Whether Java can compute it, given the values of its slots. */
@@ -125,6 +137,12 @@ public final class Evaluator {
     }
 
     public @Nullable Object value(Expr expression) {
+        if (!known.isEmpty()
+                && !(expression instanceof Expr.Constant)
+                && expression.isKnownEarly()
+                && known.containsKey(expression)) {
+            return known.get(expression);
+        }
         return switch (expression) {
             case Expr.Constant constant -> constant.constant();
             case Expr.Parameter parameter -> execution().parameter(parameter.index());
@@ -135,7 +153,7 @@ public final class Evaluator {
             case Expr.Each each ->
                 value(each.array()) instanceof List<?> elements
                         ? elements.stream()
-                                .map(e -> new Evaluator(execution, e, row).value(each.body()))
+                                .map(e -> new Evaluator(execution, known, e, row).value(each.body()))
                                 .toList()
                         : null;
             case Call call -> call(call);
