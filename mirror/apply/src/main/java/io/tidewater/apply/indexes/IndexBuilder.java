@@ -133,7 +133,8 @@ public final class IndexBuilder {
                             added.indexId(),
                             new IndexRun(
                                     Lists.transform(added.run().fileIds(), place -> requireNonNull(ids.get(place))),
-                                    added.run().parts())));
+                                    added.run().parts(),
+                                    added.run().labels())));
         };
     }
 

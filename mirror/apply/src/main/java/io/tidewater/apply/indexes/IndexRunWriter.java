@@ -24,6 +24,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
@@ -97,7 +98,8 @@ public final class IndexRunWriter {
         }
         return new Outcome(
                 refused.isEmpty()
-                        ? Optional.of(new IndexRun(Lists.transform(files, TargetFile::id), sorter.finish()))
+                        ? Optional.of(
+                                new IndexRun(Lists.transform(files, TargetFile::id), sorter.finish(), Labels.ABSENT))
                         : Optional.empty(),
                 refused);
     }
@@ -146,7 +148,8 @@ public final class IndexRunWriter {
                                     .toArray();
                             return Iterators.transform(read(run.parts()), block -> renumbered(block, places));
                         })
-                        .toList()));
+                        .toList()),
+                Labels.ABSENT);
     }
 
     /** Gives each entry its file's new place, and leaves it out if that is negative. */
@@ -203,7 +206,7 @@ public final class IndexRunWriter {
                 .limit(UPLOADS_AT_ONCE)
                 .toList();
         List<DataFile> parts = new ArrayList<>();
-        IndexPages part = new IndexPages(indexed);
+        IndexPages part = new IndexPages(List.of(indexed));
         ParquetWriter page = newPage();
         long pageBytes = 0;
         for (KeyMerge merge = new KeyMerge(order, sorted); merge.hasNext(); ) {
@@ -227,7 +230,7 @@ public final class IndexRunWriter {
                 }
                 if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PART_PAGES) {
                     parts.add(uploads.get(parts.size() % UPLOADS_AT_ONCE).add(part.finish()));
-                    part = new IndexPages(indexed);
+                    part = new IndexPages(List.of(indexed));
                 }
             }
         }

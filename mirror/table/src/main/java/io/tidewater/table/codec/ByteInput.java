@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /**
@@ -113,6 +114,11 @@ public final class ByteInput {
     public byte[] readSized() {
         int start = skip(readVarInt());
         return Arrays.copyOfRange(bytes, start, position);
+    }
+
+    public OptionalInt readOptionalInt() {
+        int stored = readVarInt();
+        return stored == 0 ? OptionalInt.empty() : OptionalInt.of(stored - 1);
     }
 
     public String readString() {

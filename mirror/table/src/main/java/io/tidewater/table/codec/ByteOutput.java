@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -101,6 +102,11 @@ public final class ByteOutput extends OutputStream {
     public void writeSized(byte[] value) {
         writeVarLong(value.length);
         write(value);
+    }
+
+    /** The number is not negative. */
+    public void writeOptional(OptionalInt number) {
+        writeVarLong(number.orElse(-1) + 1L);
     }
 
     public void writeString(String value) {

@@ -17,22 +17,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** One part of an index's run: pages, each a small Parquet file sorted by the indexed column, and then their directory. */
+/** One part of an index's run: pages, each a small Parquet file that needs no footer, and then their directory. */
 public final class IndexPages {
     /** The target file that an entry's row is in, by its place among those of the run. */
     public static final Column FILE = new Column(2_000_000_011, "_file", ColumnType.of(ColumnType.Kind.BIGINT), false);
 
     public static final Column ROW = new Column(2_000_000_012, "_row", ColumnType.of(ColumnType.Kind.INTEGER), false);
 
-    /** The statistics of the indexed column take the place of a key range. */
+    /** The statistics of the bounded columns take the place of a key range. */
     private static final KeyRange NO_KEYS = new KeyRange(new Key(new byte[0]), new Key(new byte[0]));
 
-    private final Column indexed;
+    private final List<Column> bounded;
     private final ByteOutput bytes = new ByteOutput();
     private final List<DataFile> pages = new ArrayList<>();
 
-    public IndexPages(Column indexed) {
-        this.indexed = indexed;
+    /** @param bounded the columns whose statistics the directory gives */
+    public IndexPages(List<Column> bounded) {
+        this.bounded = List.copyOf(bounded);
     }
 
     /** The columns of a block of entries: these, and then {@link #FILE} and {@link #ROW}. */
@@ -49,7 +50,7 @@ public final class IndexPages {
         return part.groupBytes() > 0;
     }
 
-    /** The pages that a part's directory lists, each with the statistics of the indexed column alone. */
+    /** The pages that a part's directory lists, each with the statistics of a few columns alone: ask {@link DataFile#has} first, as of a part. */
     public static List<DataFile> pages(DataFile part, byte[] directory) {
         ByteInput in = ByteInput.ofChecksummed("The directory of an index in " + part.object(), directory);
         return in.readList(() -> {
@@ -80,7 +81,7 @@ public final class IndexPages {
                 file.indexLength(),
                 file.rows(),
                 file.groupBytes(),
-                file.stats(indexed)));
+                bounded.stream().map(file::stats).toList()));
         bytes.write(page.bytes());
     }
 
@@ -90,10 +91,12 @@ public final class IndexPages {
         directory.writeList(pages, page -> page.writeWithoutObject(directory));
         int start = bytes.size();
         bytes.write(directory.toChecksummedBytes());
-        ColumnStats values = pages.stream()
-                .map(page -> page.stats(indexed))
-                .reduce((left, right) -> left.merge(right, indexed.type()))
-                .orElseThrow();
+        List<ColumnStats> values = bounded.stream()
+                .map(column -> pages.stream()
+                        .map(page -> page.stats(column))
+                        .reduce((left, right) -> left.merge(right, column.type()))
+                        .orElseThrow())
+                .toList();
         int rows = pages.stream().mapToInt(DataFile::rows).sum();
         return new EncodedFile(
                 bytes.toByteArray(),
@@ -108,8 +111,13 @@ public final class IndexPages {
     }
 
     private static DataFile describe(
-            int offset, int length, int indexOffset, int indexLength, int rows, int groupBytes, ColumnStats values) {
-        return new DataFile(
-                "", offset, length, false, indexOffset, indexLength, rows, groupBytes, NO_KEYS, List.of(values));
+            int offset,
+            int length,
+            int indexOffset,
+            int indexLength,
+            int rows,
+            int groupBytes,
+            List<ColumnStats> values) {
+        return new DataFile("", offset, length, false, indexOffset, indexLength, rows, groupBytes, NO_KEYS, values);
     }
 }

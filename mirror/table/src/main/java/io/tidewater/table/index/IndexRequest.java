@@ -2,10 +2,24 @@ package io.tidewater.table.index;
 
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.state.Ancestor;
 import java.util.List;
+import java.util.OptionalInt;
 
-/** What a query node or a user asks of the committer about the indexes on one column. */
-public record IndexRequest(Kind kind, int tableId, int columnId, List<Integer> heldColumnIds, String damagedObject) {
+/**
+ * What a query node or a user asks of the committer about the indexes on one column.
+ *
+ * @param ancestors as in {@link io.tidewater.table.state.IndexDefinition}
+ * @param orderColumnId the column that most of the queries' windows are on
+ */
+public record IndexRequest(
+        Kind kind,
+        int tableId,
+        int columnId,
+        List<Integer> heldColumnIds,
+        String damagedObject,
+        List<Ancestor> ancestors,
+        OptionalInt orderColumnId) {
     /** The order of the constants is part of the format. */
     public enum Kind {
         /** Queries would gain from an index that holds these columns. */
@@ -20,6 +34,11 @@ public record IndexRequest(Kind kind, int tableId, int columnId, List<Integer> h
 
     public IndexRequest {
         heldColumnIds = List.copyOf(heldColumnIds);
+        ancestors = List.copyOf(ancestors);
+    }
+
+    private IndexRequest(Kind kind, int tableId, int columnId, List<Integer> heldColumnIds, String damagedObject) {
+        this(kind, tableId, columnId, heldColumnIds, damagedObject, List.of(), OptionalInt.empty());
     }
 
     public static IndexRequest want(int tableId, int columnId, List<Integer> heldColumnIds) {
@@ -42,6 +61,16 @@ public record IndexRequest(Kind kind, int tableId, int columnId, List<Integer> h
         return new IndexRequest(Kind.REPAIR, tableId, columnId, List.of(), damagedObject);
     }
 
+    public IndexRequest orderedBy(int orderId) {
+        return new IndexRequest(
+                kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, OptionalInt.of(orderId));
+    }
+
+    /** For a child table, whose column refers to the first of these. */
+    public IndexRequest under(List<Ancestor> way) {
+        return new IndexRequest(kind, tableId, columnId, heldColumnIds, damagedObject, way, orderColumnId);
+    }
+
     byte[] encode() {
         ByteOutput out = new ByteOutput();
         out.write(kind.ordinal());
@@ -49,16 +78,21 @@ public record IndexRequest(Kind kind, int tableId, int columnId, List<Integer> h
         out.writeVarLong(columnId);
         out.writeList(heldColumnIds, id -> out.writeVarLong(id));
         out.writeString(damagedObject);
+        out.writeList(ancestors, ancestor -> ancestor.writeTo(out));
+        out.writeOptional(orderColumnId);
         return out.toChecksummedBytes();
     }
 
     public static IndexRequest decode(byte[] bytes) {
         ByteInput in = ByteInput.ofChecksummed("A request for an index", bytes);
+        // One of an earlier format ends with the damaged object.
         return new IndexRequest(
                 in.readChoice(Kind.values()),
                 in.readVarInt(),
                 in.readVarInt(),
                 in.readList(in::readVarInt),
-                in.readString());
+                in.readString(),
+                in.remaining() == 0 ? List.of() : in.readList(() -> Ancestor.readFrom(in)),
+                in.remaining() == 0 ? OptionalInt.empty() : in.readOptionalInt());
     }
 }

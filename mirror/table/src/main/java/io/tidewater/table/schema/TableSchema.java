@@ -49,6 +49,10 @@ public record TableSchema(
                 .findFirst();
     }
 
+    public Optional<Column> column(int columnId) {
+        return columns.stream().filter(column -> column.id() == columnId).findFirst();
+    }
+
     public boolean hasNameOf(TableSchema other) {
         return name.equals(other.name) && namespace.equals(other.namespace);
     }

@@ -158,7 +158,7 @@ final class Fold {
             case Change.IndexDefined(int table, IndexDefinition definition) -> {
                 TableIndex old = table(table).indexes().get(definition.id());
                 checkState(
-                        old == null || old.definition().heldColumnIds().equals(definition.heldColumnIds()),
+                        old == null || old.definition().storesLike(definition),
                         "Index %s holds other columns",
                         definition.id());
                 put(table(table).with(new TableIndex(definition, old == null ? TreePMap.empty() : old.runs())));

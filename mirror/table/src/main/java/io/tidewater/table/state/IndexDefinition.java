@@ -5,24 +5,70 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
- * What an index holds, and why it exists.
+ * What an index holds, and why it exists. Only its origin and its time of use ever change.
  *
  * @param id the version that first defined it
- * @param columnId the column that its entries are sorted by
- * @param heldColumnIds the columns whose values its entries hold, among them that one and the table's key. They never change.
- * @param commanded whether a user asked for it, so that only a user drops it
+ * @param columnId the column whose values it finds. In a child table that is the one which refers to the parent.
+ * @param ancestors for a child table, the way to its tenant, from the parent upward. Its entries are then sorted by {@link Labels}.
+ * @param orderColumnId what the entries of one value or label are sorted by. NULL counts as some value of the type.
+ * @param heldColumnIds the columns whose values its entries hold, among them those two and the table's key
  * @param usedMillis about when a query last used it, by the log's clock
  */
-public record IndexDefinition(long id, int columnId, List<Integer> heldColumnIds, boolean commanded, long usedMillis) {
+public record IndexDefinition(
+        long id,
+        int columnId,
+        List<Ancestor> ancestors,
+        OptionalInt orderColumnId,
+        List<Integer> heldColumnIds,
+        Origin origin,
+        long usedMillis) {
+    /** The order of the constants is part of the format. */
+    public enum Origin {
+        QUERIES,
+        /** Only a user drops it. */
+        COMMAND,
+        /** The source's row security filters by it. */
+        POLICY
+    }
+
     public IndexDefinition {
+        ancestors = List.copyOf(ancestors);
         heldColumnIds = List.copyOf(heldColumnIds);
     }
 
-    /** Whether the table still has the column that it is sorted by. */
+    /** One that is sorted by a column of its own table, and by nothing else. */
+    public IndexDefinition(long id, int columnId, List<Integer> heldColumnIds, boolean commanded, long usedMillis) {
+        this(
+                id,
+                columnId,
+                List.of(),
+                OptionalInt.empty(),
+                heldColumnIds,
+                commanded ? Origin.COMMAND : Origin.QUERIES,
+                usedMillis);
+    }
+
+    public boolean commanded() {
+        return origin == Origin.COMMAND;
+    }
+
+    /** Whether its entries lie under their parents' tenants. */
+    public boolean isChild() {
+        return !ancestors.isEmpty();
+    }
+
+    /** Whether the table still has the columns that it is sorted by. */
     public boolean fits(TableSchema table) {
-        return table.columns().stream().anyMatch(column -> column.id() == columnId);
+        return table.column(columnId).isPresent()
+                && orderColumnId.stream().allMatch(order -> table.column(order).isPresent());
+    }
+
+    /** What its entries are sorted by first. */
+    public Column sortColumn(TableSchema table) {
+        return isChild() ? Labels.LABEL : table.column(columnId).orElseThrow();
     }
 
     /** The held columns that have not been dropped, in the table's order. */
@@ -32,16 +78,42 @@ public record IndexDefinition(long id, int columnId, List<Integer> heldColumnIds
                 .toList();
     }
 
+    /** Whether the runs of one are runs of the other. */
+    public boolean storesLike(IndexDefinition other) {
+        return columnId == other.columnId
+                && ancestors.equals(other.ancestors)
+                && orderColumnId.equals(other.orderColumnId)
+                && heldColumnIds.equals(other.heldColumnIds);
+    }
+
+    public IndexDefinition with(Origin newOrigin, long newUsedMillis) {
+        return new IndexDefinition(id, columnId, ancestors, orderColumnId, heldColumnIds, newOrigin, newUsedMillis);
+    }
+
     void writeTo(ByteOutput out) {
+        out.writeVarLong(0); // Earlier formats start with the id, which is never zero.
         out.writeVarLong(id);
         out.writeVarLong(columnId);
+        out.writeList(ancestors, ancestor -> ancestor.writeTo(out));
+        out.writeOptional(orderColumnId);
         out.writeList(heldColumnIds, held -> out.writeVarLong(held));
-        out.writeBoolean(commanded);
+        out.write(origin.ordinal());
         out.writeVarLong(usedMillis);
     }
 
     static IndexDefinition readFrom(ByteInput in) {
+        long first = in.readVarLong();
+        if (first != 0) {
+            return new IndexDefinition(
+                    first, in.readVarInt(), in.readList(in::readVarInt), in.readBoolean(), in.readVarLong());
+        }
         return new IndexDefinition(
-                in.readVarLong(), in.readVarInt(), in.readList(in::readVarInt), in.readBoolean(), in.readVarLong());
+                in.readVarLong(),
+                in.readVarInt(),
+                in.readList(() -> Ancestor.readFrom(in)),
+                in.readOptionalInt(),
+                in.readList(in::readVarInt),
+                in.readChoice(Origin.values()),
+                in.readVarLong());
     }
 }

@@ -1,19 +1,22 @@
 package io.tidewater.table.state;
 
+import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.DataFile;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * An index's entries for some target files, sorted by value. It has one for every row that was live in them when it was
+ * An index's entries for some target files, sorted by value or by label. It has one for every row that was live in them when it was
  * written, unless the value is NULL. So it stays right as rows are deleted and files removed.
  *
  * @param fileIds ascending
  * @param parts in the order of their values. Each is a series of pages, and has their directory in the place of an index.
+ * @param labels {@link Labels#ABSENT} unless its index is a child table's
  */
-public record IndexRun(List<Long> fileIds, List<DataFile> parts) {
+public record IndexRun(List<Long> fileIds, List<DataFile> parts, Labels labels) {
     public IndexRun {
         fileIds = List.copyOf(fileIds);
         parts = List.copyOf(parts);
@@ -29,7 +32,7 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts) {
     }
 
     public long bytes() {
-        return parts.stream().mapToLong(DataFile::length).sum();
+        return stored().mapToLong(DataFile::length).sum();
     }
 
     /** The live rows of those of its files that the table still has. */
@@ -40,19 +43,43 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts) {
                 .sum();
     }
 
+    /** The parts of its entries and of its links. */
+    public Stream<DataFile> stored() {
+        return Stream.concat(parts.stream(), labels.links().stream());
+    }
+
     public Stream<String> objects() {
-        return parts.stream().map(DataFile::object);
+        return stored().map(DataFile::object);
     }
 
     void writeTo(ByteOutput out) {
+        if (!labels.equals(Labels.ABSENT)) {
+            out.writeVarLong(0); // A run has files, so this cannot be taken for their number.
+            writeParts(labels.links(), out);
+            out.writeVarLong(labels.position().value());
+            out.writeList(labels.contested(), out::writeZigZag);
+        }
         out.writeList(fileIds, out::writeVarLong);
+        writeParts(parts, out);
+    }
+
+    static IndexRun readFrom(ByteInput in) {
+        List<Long> fileIds = in.readList(in::readVarLong);
+        if (!fileIds.isEmpty()) {
+            return new IndexRun(fileIds, readParts(in), Labels.ABSENT);
+        }
+        var labels = new Labels(readParts(in), new Position(in.readVarLong()), Set.copyOf(in.readList(in::readZigZag)));
+        return new IndexRun(in.readList(in::readVarLong), readParts(in), labels);
+    }
+
+    private static void writeParts(List<DataFile> parts, ByteOutput out) {
         out.writeList(parts, part -> {
             out.writeString(part.object());
             part.writeWithoutObject(out);
         });
     }
 
-    static IndexRun readFrom(ByteInput in) {
-        return new IndexRun(in.readList(in::readVarLong), in.readList(() -> DataFile.readFrom(in, in.readString())));
+    private static List<DataFile> readParts(ByteInput in) {
+        return in.readList(() -> DataFile.readFrom(in, in.readString()));
     }
 }
