@@ -24,6 +24,7 @@
     <module>mirror/capture</module>
     <module>mirror/apply</module>
     <module>mirror/follow</module>
+    <module>mirror/executor</module>
     <module>mirror/engine</module>
     <module>mirror/maintained</module>
     <module>mirror/query</module>
@@ -130,6 +131,11 @@
       <dependency>
         <groupId>io.tidewater</groupId>
         <artifactId>tidewater-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidewater</groupId>
+        <artifactId>tidewater-executor</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import io.tidewater.pgsql.codec.Interval;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,11 @@ public final class ValueOrder {
         return switch (left) {
             case Boolean truth -> truth.compareTo((Boolean) right);
             case Long whole -> whole.compareTo((Long) right);
-            case BigDecimal exact -> exact.compareTo((BigDecimal) right);
+            case BigDecimal exact when right instanceof BigDecimal other -> exact.compareTo(other);
+            // A numeric that is not finite is beyond all that are.
+            case BigDecimal _ -> Double.compare(0, (Double) right);
+            case Double number when right instanceof BigDecimal -> Double.compare(number, 0);
+            case Interval interval -> Long.compare(Intervals.span(interval), Intervals.span((Interval) right));
             // Adding zero turns -0 into 0.
             case Double number -> Double.compare(number + 0.0, (Double) right + 0.0);
             case String text -> byCodePoints(text, (String) right);

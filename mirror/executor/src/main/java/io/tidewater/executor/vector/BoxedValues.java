@@ -1,0 +1,54 @@
+package io.tidewater.executor.vector;
+
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.dialect.value.ValueOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An object for each row: intervals, arrays, records, and numerics that do not all fit a long. */
+public final class BoxedValues extends Vector {
+    private final @Nullable Object[] values;
+
+    BoxedValues(Representation representation, int size, @Nullable Object[] values, long @Nullable [] nulls) {
+        super(representation, size, nulls);
+        this.values = values;
+    }
+
+    @Override
+    public @Nullable Object get(int row) {
+        return isNull(row) ? null : values[row];
+    }
+
+    @Override
+    public Vector repeat(int row, int times) {
+        int[] rows = new int[times];
+        Arrays.fill(rows, row);
+        return take(rows);
+    }
+
+    @Override
+    BoxedValues take(int[] rows, long @Nullable [] newNulls) {
+        @Nullable Object[] taken = new Object[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            taken[i] = values[rows[i]];
+        }
+        return new BoxedValues(representation, rows.length, taken, newNulls);
+    }
+
+    @Override
+    public void hashInto(long[] hashes) {
+        for (int row = 0; row < size; row++) {
+            hashes[row] = Hashes.mix(hashes[row], Hashes.ofBoxed(get(row)));
+        }
+    }
+
+    @Override
+    public int compare(int row, Vector other, int otherRow) {
+        return ValueOrder.compare(get(row), other.get(otherRow));
+    }
+
+    @Override
+    public long retainedBytes() {
+        return Footprint.of(Arrays.asList(values).subList(0, size));
+    }
+}

@@ -1,0 +1,73 @@
+package io.tidewater.executor.vector;
+
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Collects {@link ByteValues}. A value is added whole, or written in pieces and then ended. */
+public final class ByteAppender extends Appender {
+    private static final int MAX_BYTES = 1 << 30;
+
+    private byte[] data;
+    private int[] offsets;
+    private int written;
+
+    public ByteAppender(Representation representation, int expectedRows) {
+        super(representation);
+        data = new byte[Math.min(expectedRows, 1 << 20) * Long.BYTES];
+        offsets = new int[expectedRows + 1];
+    }
+
+    public void write(byte[] source, int from, int to) {
+        int length = to - from;
+        if (length > data.length - written) {
+            if (length > MAX_BYTES - written) {
+                throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a column of intermediate rows exceeds 1 GB");
+            }
+            data = Arrays.copyOf(data, Math.min(MAX_BYTES, grown(data.length, written + length)));
+        }
+        System.arraycopy(source, from, data, written, length);
+        written += length;
+    }
+
+    public void endValue() {
+        if (size + 1 == offsets.length) {
+            offsets = Arrays.copyOf(offsets, grown(offsets.length, size + 2));
+        }
+        offsets[++size] = written;
+    }
+
+    @Override
+    public void add(@Nullable Object value) {
+        if (value == null) {
+            markNull(size);
+        } else {
+            byte[] bytes = representation.toBytes(value);
+            write(bytes, 0, bytes.length);
+        }
+        endValue();
+    }
+
+    @Override
+    public void add(Vector from, int row) {
+        if (from.isNull(row)) {
+            markNull(size);
+        } else {
+            var bytes = (ByteValues) from;
+            write(bytes.data(), bytes.start(row), bytes.end(row));
+        }
+        endValue();
+    }
+
+    @Override
+    public ByteValues vector() {
+        return new ByteValues(representation, size, data, offsets, size, null, nullsFor(size));
+    }
+
+    @Override
+    public long retainedBytes() {
+        return Footprint.OBJECT + (long) Integer.BYTES * offsets.length + data.length;
+    }
+}

@@ -1,0 +1,148 @@
+package io.tidewater.executor.vector;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.table.vector.Bits;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A string of bytes for each row. Entry {@code e} is {@code data[offsets[e]..offsets[e + 1])}. Row {@code r} holds entry
+ * {@code codes[r]}, or entry {@code r} if there are no codes. Entries may repeat, and a null row holds any entry.
+ *
+ * <p>An entry that no row holds may come from a row that a policy hides, so nothing that can fail may be computed of it.
+ */
+public final class ByteValues extends Vector {
+    private final byte[] data;
+    private final int[] offsets;
+    private final int entryCount;
+    private final int @Nullable [] codes;
+
+    public ByteValues(
+            Representation representation,
+            int size,
+            byte[] data,
+            int[] offsets,
+            int entryCount,
+            int @Nullable [] codes,
+            long @Nullable [] nulls) {
+        super(representation, size, nulls);
+        this.data = data;
+        this.offsets = offsets;
+        this.entryCount = entryCount;
+        this.codes = codes;
+    }
+
+    public byte[] data() {
+        return data;
+    }
+
+    public int[] offsets() {
+        return offsets;
+    }
+
+    public int entryCount() {
+        return entryCount;
+    }
+
+    public int @Nullable [] codes() {
+        return codes;
+    }
+
+    /** Whether work is saved by doing it for each entry rather than for each row. */
+    public boolean hasFewEntries() {
+        return codes != null && entryCount <= size / 2;
+    }
+
+    public int entry(int row) {
+        return codes == null ? row : codes[row];
+    }
+
+    public int start(int row) {
+        return offsets[entry(row)];
+    }
+
+    public int end(int row) {
+        return offsets[entry(row) + 1];
+    }
+
+    @Override
+    public @Nullable Object get(int row) {
+        if (isNull(row)) {
+            return null;
+        }
+        int start = start(row);
+        int end = end(row);
+        return switch (representation) {
+            case UUID -> {
+                ByteBuffer words = ByteBuffer.wrap(data, start, end - start);
+                yield new UUID(words.getLong(), words.getLong()).toString();
+            }
+            case BYTEA -> ValueText.bytea(Arrays.copyOfRange(data, start, end));
+            default -> new String(data, start, end - start, UTF_8);
+        };
+    }
+
+    @Override
+    public ByteValues repeat(int row, int times) {
+        return size == 1 && times == 1
+                ? this
+                : new ByteValues(
+                        representation,
+                        times,
+                        data,
+                        new int[] {start(row), end(row)},
+                        1,
+                        new int[times],
+                        isNull(row) ? Bits.allSet(times) : null);
+    }
+
+    @Override
+    ByteValues take(int[] rows, long @Nullable [] newNulls) {
+        int[] entries = codes == null ? rows : Selections.compose(codes, rows);
+        return new ByteValues(representation, rows.length, data, offsets, entryCount, entries, newNulls);
+    }
+
+    @Override
+    public void hashInto(long[] hashes) {
+        long[] ofEntries = null;
+        if (hasFewEntries()) {
+            ofEntries = new long[entryCount];
+            for (int entry = 0; entry < entryCount; entry++) {
+                ofEntries[entry] = Hashes.ofBytes(data, offsets[entry], offsets[entry + 1]);
+            }
+        }
+        for (int row = 0; row < size; row++) {
+            long value = isNull(row)
+                    ? Hashes.OF_NULL
+                    : ofEntries != null ? ofEntries[entry(row)] : Hashes.ofBytes(data, start(row), end(row));
+            hashes[row] = Hashes.mix(hashes[row], value);
+        }
+    }
+
+    @Override
+    public boolean equal(int row, Vector other, int otherRow) {
+        var bytes = (ByteValues) other;
+        return Arrays.equals(data, start(row), end(row), bytes.data, bytes.start(otherRow), bytes.end(otherRow));
+    }
+
+    @Override
+    public int compare(int row, Vector other, int otherRow) {
+        var bytes = (ByteValues) other;
+        return Arrays.compareUnsigned(
+                data, start(row), end(row), bytes.data, bytes.start(otherRow), bytes.end(otherRow));
+    }
+
+    /** Of entries that it shares with other vectors, it counts a part for each row. */
+    @Override
+    public long retainedBytes() {
+        long entries = offsets[entryCount] - offsets[0] + (long) Integer.BYTES * entryCount;
+        return Footprint.OBJECT
+                + (long) Integer.BYTES * size
+                + (size < entryCount ? entries * size / entryCount : entries);
+    }
+}

@@ -1,0 +1,148 @@
+package io.tidewater.executor.vector;
+
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.dialect.value.ValueOrder;
+import io.tidewater.table.vector.Bits;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A long for each row, which its {@link Representation} gives a meaning. A null row holds any long.
+ *
+ * <p>Numerics are all unscaled at {@link #scale}, which may differ between two vectors of one column. If they print with
+ * different scales, {@link #shownScales} has each row's.
+ */
+public final class LongValues extends Vector {
+    /** Two scales then never differ by a power of ten that is beyond a long. */
+    public static final int MAX_SCALE = 18;
+
+    private final long[] values;
+    private final int scale;
+    private final byte @Nullable [] shownScales;
+
+    public LongValues(Representation representation, int size, long[] values, long @Nullable [] nulls) {
+        this(representation, size, values, nulls, 0, null);
+    }
+
+    LongValues(
+            Representation representation,
+            int size,
+            long[] values,
+            long @Nullable [] nulls,
+            int scale,
+            byte @Nullable [] shownScales) {
+        super(representation, size, nulls);
+        this.values = values;
+        this.scale = scale;
+        this.shownScales = shownScales;
+    }
+
+    /** @param scale from 0 to {@link #MAX_SCALE} */
+    public static LongValues decimals(
+            int size, long[] unscaled, long @Nullable [] nulls, int scale, byte @Nullable [] shownScales) {
+        return new LongValues(Representation.DECIMAL, size, unscaled, nulls, scale, shownScales);
+    }
+
+    public long[] values() {
+        return values;
+    }
+
+    public double getDouble(int row) {
+        return Double.longBitsToDouble(values[row]);
+    }
+
+    public boolean isTrue(int row) {
+        return values[row] != 0 && !isNull(row);
+    }
+
+    public int scale() {
+        return scale;
+    }
+
+    /** None is above {@link #scale}. Null if all equal it. */
+    public byte @Nullable [] shownScales() {
+        return shownScales;
+    }
+
+    public int shownScale(int row) {
+        return shownScales == null ? scale : shownScales[row];
+    }
+
+    /** A long that is ordered and equal, within this vector, as the row's value is. */
+    public long rank(int row) {
+        if (representation != Representation.FLOAT) {
+            return values[row];
+        }
+        long bits = Double.doubleToLongBits(getDouble(row) + 0.0);
+        return bits ^ ((bits >> 63) >>> 1);
+    }
+
+    @Override
+    public @Nullable Object get(int row) {
+        if (isNull(row)) {
+            return null;
+        }
+        long value = values[row];
+        return switch (representation) {
+            case BOOLEAN -> Boolean.valueOf(value != 0);
+            case DATE -> Long.valueOf(Timestamps.ofDay(value));
+            case FLOAT -> Double.valueOf(getDouble(row));
+            case DECIMAL -> BigDecimal.valueOf(value, scale).setScale(shownScale(row), RoundingMode.UNNECESSARY);
+            default -> Long.valueOf(value);
+        };
+    }
+
+    @Override
+    public LongValues repeat(int row, int times) {
+        if (size == 1 && times == 1) {
+            return this;
+        }
+        long[] repeated = new long[times];
+        if (isNull(row)) {
+            return new LongValues(representation, times, repeated, Bits.allSet(times));
+        }
+        int shown = shownScale(row);
+        Arrays.fill(repeated, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
+        return new LongValues(representation, times, repeated, null, shown, null);
+    }
+
+    @Override
+    LongValues take(int[] rows, long @Nullable [] newNulls) {
+        long[] taken = new long[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            taken[i] = values[rows[i]];
+        }
+        byte[] shown = null;
+        if (shownScales != null) {
+            shown = new byte[rows.length];
+            for (int i = 0; i < rows.length; i++) {
+                shown[i] = shownScales[rows[i]];
+            }
+        }
+        return new LongValues(representation, rows.length, taken, newNulls, scale, shown);
+    }
+
+    @Override
+    public void hashInto(long[] hashes) {
+        boolean decimal = representation == Representation.DECIMAL;
+        for (int row = 0; row < size; row++) {
+            long value = isNull(row) ? Hashes.OF_NULL : decimal ? Hashes.ofDecimal(values[row]) : rank(row);
+            hashes[row] = Hashes.mix(hashes[row], value);
+        }
+    }
+
+    @Override
+    public int compare(int row, Vector other, int otherRow) {
+        return other instanceof LongValues longs && scale == longs.scale
+                ? Long.compare(rank(row), longs.rank(otherRow))
+                : ValueOrder.compare(get(row), other.get(otherRow));
+    }
+
+    @Override
+    public long retainedBytes() {
+        return Footprint.OBJECT + (Long.BYTES + 1L) * values.length;
+    }
+}
