@@ -4,6 +4,7 @@ import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -98,7 +99,7 @@ final class Aggregation {
     }
 
     private void share(Expr value, Slot key) {
-        var any = new Aggregate("any_value", value.type(), List.of(value), Aggregate.Clauses.NONE);
+        var any = new Aggregate(AggregateFunction.ANY_VALUE, value.type(), List.of(value), Aggregate.Clauses.NONE);
         Slot slot = aggregates
                 .computeIfAbsent(any, _ -> new Projection(output(value).slot(), any))
                 .slot();
@@ -113,7 +114,7 @@ final class Aggregation {
     }
 
     private Expr aggregate(Aggregate aggregate) {
-        if (aggregate.function().equals(Aggregate.GROUPING)) {
+        if (aggregate.function() == AggregateFunction.GROUPING) {
             return grouping(aggregate.arguments().stream()
                     .map(
                             argument -> Optional.ofNullable(grouped.get(argument))
@@ -131,7 +132,7 @@ final class Aggregation {
     }
 
     private Expr grouping(List<Slot> of) {
-        var bits = new Aggregate(Aggregate.GROUPING, SqlType.INT8, List.copyOf(of), Aggregate.Clauses.NONE);
+        var bits = new Aggregate(AggregateFunction.GROUPING, SqlType.INT8, List.copyOf(of), Aggregate.Clauses.NONE);
         return Call.of(
                 Core.CONVERT,
                 SqlType.INT4,

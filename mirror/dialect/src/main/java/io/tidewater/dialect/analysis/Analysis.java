@@ -27,6 +27,7 @@ import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.schema.SourceFunction;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -140,6 +141,11 @@ public final class Analysis {
                 List.of(),
                 result.names().columns());
         return rows.project(rows.values());
+    }
+
+    /** Builds calls that depend on no session and no catalog, for the passes that follow the analysis. */
+    public static Functions builtInFunctions() {
+        return new Analysis(List.of(), Conventions.usual(ZoneOffset.UTC), (_, _) -> Optional.empty()).functions;
     }
 
     /** A separate analysis that knows the same types, under {@link Conventions#ofAnyWriter}. */

@@ -12,6 +12,7 @@ import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.Overload.Role;
 import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -145,9 +146,7 @@ final class CallAnalyzer {
         }
         Aggregate.Window window =
                 clauses.over() == null ? null : new WindowAnalyzer(expressions).analyze(name, clauses.over());
-        if (window != null) {
-            resolved = substitute(name, arguments, window).orElse(resolved);
-        }
+
         Scope owner = window == null
                 ? expressions.scope.ownerOfAggregate(
                         inputs.subList(clauses.withinGroup() ? arguments.size() - order.size() : 0, inputs.size()))
@@ -157,23 +156,6 @@ final class CallAnalyzer {
                 : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
         Expr result = resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
         return window == null ? expressions.aggregateOf(owner, result) : result;
-    }
-
-    /** A function with the same answer, for one that the engine gets wrong over this window. */
-    private Optional<Functions.Resolved> substitute(String name, List<Expr> arguments, Aggregate.Window window) {
-        if (name.equals("dense_rank") && window.order().isEmpty()) {
-            // It reads stray memory, which ends the process.
-            return Optional.of(functions.resolve("rank", arguments));
-        } else if (name.equals("first_value")
-                && window.order().isEmpty()
-                && !window.frame().isEmpty()) {
-            // It ignores the frame.
-            return Optional.of(functions.resolve("nth_value", List.of(arguments.getFirst(), Expr.integer(1))));
-        } else if (name.equals("count") && arguments.isEmpty() && window.frame().endsWith("TIES")) {
-            // It finds rows in a frame that ends before it starts.
-            return Optional.of(functions.resolve("count", List.of(Core.TRUE)));
-        }
-        return Optional.empty();
     }
 
     private List<SortKey> sortKeys(List<Query.SortItem> items) {
@@ -218,7 +200,8 @@ final class CallAnalyzer {
                     case "grouping" ->
                         expressions.aggregateOf(
                                 expressions.scope.ownerOfAggregate(arguments),
-                                new Aggregate(Aggregate.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE));
+                                new Aggregate(
+                                        AggregateFunction.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE));
                     case "pg_typeof" ->
                         arguments.size() == 1 ? expressions.analysis.types.typeOf(arguments.getFirst()) : null;
 

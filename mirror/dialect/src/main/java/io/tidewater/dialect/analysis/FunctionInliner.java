@@ -3,6 +3,7 @@ package io.tidewater.dialect.analysis;
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -101,7 +102,8 @@ final class FunctionInliner {
         if (!numbered) {
             return rows.under(FromNamespace.of("", columns));
         }
-        Expr number = Aggregate.numbering("row_number", rows.knownOrder().keys());
+        Expr number = Aggregate.numbering(
+                AggregateFunction.ROW_NUMBER, rows.knownOrder().keys());
         columns.add(new NamedValue("ordinality", number));
         Input all = Rows.of(rows.plan(), List.of(), columns).asInput(analysis.functions);
         SortKey order = SortKey.ascending(all.names().columns().getLast().value());

@@ -3,6 +3,7 @@ package io.tidewater.dialect.analysis;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.SortKey;
@@ -29,7 +30,7 @@ final class Limits {
         }
         Input all = rows.arranged(cut.sorted().uncut().usually(cut.usual())).asInput(functions);
         List<NamedValue> numbered = new ArrayList<>(all.names().columns());
-        numbered.add(new NamedValue("", Aggregate.numbering("row_number", all.order())));
+        numbered.add(new NamedValue("", Aggregate.numbering(AggregateFunction.ROW_NUMBER, all.order())));
         Input input = Rows.of(all.plan(), List.of(), numbered).asInput(functions);
         List<NamedValue> columns = input.names().columns();
         Expr number = columns.getLast().value();

@@ -6,6 +6,7 @@ import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -129,7 +130,7 @@ final class QueryAnalyzer {
         if (next.select().from() instanceof Plan.Grouping grouping
                 && grouping.aggregates().stream()
                         .anyMatch(each -> each.value() instanceof Aggregate call
-                                && !call.function().equals("any_value"))) {
+                                && call.function() != AggregateFunction.ANY_VALUE)) {
             throw new PgException(
                     SqlState.INVALID_RECURSION,
                     "aggregate functions are not allowed in a recursive query's recursive term");

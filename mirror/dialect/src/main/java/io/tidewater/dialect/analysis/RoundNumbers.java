@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
@@ -104,7 +105,7 @@ final class RoundNumbers {
     }
 
     private static Expr anyValue(Slot value) {
-        return new Aggregate("any_value", value.type(), List.of(value), Aggregate.Clauses.NONE);
+        return new Aggregate(AggregateFunction.ANY_VALUE, value.type(), List.of(value), Aggregate.Clauses.NONE);
     }
 
     private static Plan.Select adding(Plan.Select rows, Projection output) {

@@ -6,6 +6,7 @@ import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -114,16 +115,6 @@ final class SelectAnalyzer {
         }
 
         staysApart |= select.distinct() || expressions.folder.sawSetOrWindow() || !distinctOn.isEmpty();
-        if (needed().anyMatch(WindowFolds::isNeededBy)) {
-            var folds = new WindowFolds(functions, from, where, needed().toList());
-            rewrite(folds::rewrite);
-            Input folded = folds.rows();
-            from = windowsKeepOrder && !from.knownOrder().keys().isEmpty()
-                    ? new Input(folded.plan(), folded.names(), from.order(), from.sequence())
-                    : folded;
-            afterWindows = Sequence.NONE;
-            where = List.of();
-        }
         if (select.distinct()) {
             removeDuplicates();
         }
@@ -393,7 +384,7 @@ final class SelectAnalyzer {
             throw PgException.unsupported("WITH TIES after DISTINCT ON");
         }
         compute();
-        Expr rank = Aggregate.numbering("rank", orderKeys());
+        Expr rank = Aggregate.numbering(AggregateFunction.RANK, orderKeys());
         columns = Stream.concat(columns.stream(), Stream.of(new NamedValue("", rank)))
                 .toList();
         compute();

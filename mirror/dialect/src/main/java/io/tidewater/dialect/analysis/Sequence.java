@@ -2,8 +2,8 @@ package io.tidewater.dialect.analysis;
 
 import com.google.common.collect.Comparators;
 import io.tidewater.dialect.function.Choices;
-import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
@@ -12,6 +12,7 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.plan.WindowFrame;
 import io.tidewater.dialect.type.SqlType;
 import java.util.Comparator;
 import java.util.List;
@@ -33,10 +34,14 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
     /** It is no {@link Aggregate}, since a filter may pass it: gaps in the numbers do no harm. */
     private static final Operation PLACE = Operation.sql("place", "row_number() OVER ()");
 
-    private static final Set<String> COLLECTING = Set.of("list", "string_agg", FloatAggregates.FOLD);
-    private static final Set<String> IGNORING_PEERS = Set.of("row_number", "ntile", "lag", "lead", "first_value");
-    private static final Set<String> PICKING = Set.of("last_value", "nth_value");
-    private static final String ALL_ROWS = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE NO OTHERS";
+    private static final Set<AggregateFunction> IGNORING_PEERS = Set.of(
+            AggregateFunction.ROW_NUMBER,
+            AggregateFunction.NTILE,
+            AggregateFunction.LAG,
+            AggregateFunction.LEAD,
+            AggregateFunction.FIRST_VALUE);
+    private static final Set<AggregateFunction> PICKING =
+            Set.of(AggregateFunction.LAST_VALUE, AggregateFunction.NTH_VALUE);
 
     public static Sequence by(List<SortKey> keys) {
         return new Sequence(List.of(), keys, true);
@@ -114,7 +119,7 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
      * The last sort that the windows among the values need; empty if there is none. PostgreSQL numbers their keys as they
      * are written, and goes from high numbers to low, descending before ascending. One sort serves each order that it extends.
      */
-    static List<SortKey> sortOfWindows(Stream<Expr> values) {
+    public static List<SortKey> sortOfWindows(Stream<Expr> values) {
         List<Aggregate.Window> windows = values.flatMap(value -> value.parts().stream())
                 .flatMap(part -> Stream.ofNullable(
                         part instanceof Aggregate call ? call.clauses().window() : null))
@@ -127,8 +132,7 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
                 .thenComparing(SortKey::descending)
                 .thenComparing(SortKey::nullsFirst);
         return windows.stream()
-                .map(window -> concat(
-                        window.partition().stream().map(SortKey::ascending).toList(), window.order()))
+                .map(Aggregate.Window::keys)
                 .filter(order -> !order.isEmpty())
                 .sorted(Comparators.lexicographical(later))
                 .reduce((last, other) -> extendsOrder(other, last) ? other : last)
@@ -151,8 +155,8 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
     /** Gives this order to the aggregates that collect values and have none. */
     public Expr inAggregates(Expr value) {
         if (value instanceof Aggregate call && !call.isWindowed()) {
-            boolean unordered = COLLECTING.contains(call.function())
-                    && call.clauses().order().isEmpty();
+            boolean unordered =
+                    call.function().collects() && call.clauses().order().isEmpty();
             return unordered ? call.ordered(keys) : call;
         }
         return value.map(this::inAggregates);
@@ -164,17 +168,15 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
             return value.map(this::inWindows);
         }
         Aggregate.Window window = Objects.requireNonNull(call.clauses().window());
-        String frame = window.frame();
-        if (frame.isEmpty()
+        WindowFrame frame = window.frame();
+        if (frame.isDefault()
                 && window.order().isEmpty()
-                && (COLLECTING.contains(call.function()) || PICKING.contains(call.function()))) {
-            frame = ALL_ROWS;
-        } else if (!(frame.isEmpty()
-                ? IGNORING_PEERS.contains(call.function())
-                : frame.matches("ROWS .* (NO OTHERS|CURRENT ROW)"))) {
+                && (call.function().collects() || PICKING.contains(call.function()))) {
+            frame = WindowFrame.ALL_ROWS;
+        } else if (!(frame.isDefault() ? IGNORING_PEERS.contains(call.function()) : frame.ignoresPeers())) {
             return call;
         }
-        var ordered = new Aggregate.Window(window.partition(), after(window.order()), frame, window.offsets());
+        var ordered = new Aggregate.Window(window.partition(), after(window.order()), frame);
         return call.over(ordered);
     }
 }

@@ -5,11 +5,10 @@ import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
-import io.tidewater.dialect.plan.Call;
-import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.plan.WindowFrame;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Node.Frame;
 import io.tidewater.dialect.type.Kind;
@@ -17,7 +16,6 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Interval;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -35,7 +33,6 @@ final class WindowAnalyzer {
 
     private final ExpressionAnalyzer expressions;
     private final Functions functions;
-    private final List<Expr> offsets = new ArrayList<>();
 
     WindowAnalyzer(ExpressionAnalyzer expressions) {
         this.expressions = expressions;
@@ -55,16 +52,16 @@ final class WindowAnalyzer {
         if (frame != null && PICKING.contains(function) && excludesTiesFromAfar(frame)) {
             throw PgException.unsupported(function + " with EXCLUDE TIES over a frame that may lack the current row");
         }
-        String sql = frame == null
-                ? ""
-                : "%s BETWEEN %s AND %s EXCLUDE %s"
-                        .formatted(
+        return frame == null
+                ? new Aggregate.Window(partition, order)
+                : new Aggregate.Window(
+                        partition,
+                        order,
+                        new WindowFrame(
                                 frame.unit(),
                                 bound(frame, frame.start(), values),
                                 bound(frame, frame.end(), values),
-                                words(frame.exclusion()));
-        boolean measured = frame != null && frame.unit() == Frame.Unit.RANGE && !offsets.isEmpty();
-        return new Aggregate.Window(partition, measured ? SortKey.map(order, this::withRoom) : order, sql, offsets);
+                                frame.exclusion()));
     }
 
     /** PostgreSQL then picks as if the frame held the current row, and the engine finds rows in an empty frame. */
@@ -72,15 +69,6 @@ final class WindowAnalyzer {
         return frame.exclusion() == Frame.Exclusion.TIES
                 && (frame.start().side() == Node.FrameBound.Side.FOLLOWING
                         || frame.end().side() == Node.FrameBound.Side.PRECEDING);
-    }
-
-    /** The engine adds the offset to the key, and would fail where PostgreSQL lets the frame reach the end. */
-    private Expr withRoom(Expr key) {
-        boolean roomy = !key.type().kind().isInteger()
-                || (!key.type().is(Kind.INT8)
-                        && offsets.stream()
-                                .allMatch(size -> size.constant() instanceof Long n && n <= Integer.MAX_VALUE));
-        return roomy ? key : Call.of(Core.CONVERT, SqlType.numeric(20, 0), key);
     }
 
     /** Fills in what the window takes from the named one that it starts from. */
@@ -113,11 +101,11 @@ final class WindowAnalyzer {
         return value;
     }
 
-    private String bound(Frame frame, Node.FrameBound bound, List<SortKey> order) {
+    private WindowFrame.Bound bound(Frame frame, Node.FrameBound bound, List<SortKey> order) {
         if (frame.unit() == Frame.Unit.GROUPS && order.isEmpty()) {
             throw new PgException(SqlState.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
         } else if (bound.offset() == null) {
-            return words(bound.side());
+            return new WindowFrame.Bound(bound.side(), null);
         }
         Expr offset = expressions.perRow(bound.offset(), "window frames");
         if (offset.contains(Slot.class::isInstance)) {
@@ -127,8 +115,8 @@ final class WindowAnalyzer {
         Expr size = frame.unit() == Frame.Unit.RANGE
                 ? distance(offset, order)
                 : Coercion.require(functions, offset, SqlType.INT8, frame.unit().name());
-        offsets.add(functions.inline(size.type().kind().isFloat() ? FLOAT_SIZE : SIZE, List.of(size)));
-        return "? " + words(bound.side());
+        return new WindowFrame.Bound(
+                bound.side(), functions.inline(size.type().kind().isFloat() ? FLOAT_SIZE : SIZE, List.of(size)));
     }
 
     private Expr distance(Expr offset, List<SortKey> order) {
@@ -152,9 +140,5 @@ final class WindowAnalyzer {
             throw PgException.unsupported("RANGE with this offset on type " + type.plain());
         }
         return distance;
-    }
-
-    private static String words(Enum<?> constant) {
-        return constant.name().replace('_', ' ');
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.dialect.duckdb;
 
 import io.tidewater.dialect.analysis.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -98,7 +99,7 @@ record Arms(Plan rows, List<SortKey> order, Map<Expr, Integer> nesting) {
     /** A correlated limit that is no constant becomes a test of such a number. */
     private static boolean hasPlace(Expr value) {
         return value.contains(
-                part -> part instanceof Aggregate call && call.function().equals("row_number"));
+                part -> part instanceof Aggregate call && call.function() == AggregateFunction.ROW_NUMBER);
     }
 
     /** With windows that follow the arms. */
@@ -126,7 +127,7 @@ record Arms(Plan rows, List<SortKey> order, Map<Expr, Integer> nesting) {
             return value;
         }
         return replaces && hasPlace(value) && value instanceof Aggregate
-                ? Aggregate.numbering("row_number", order)
+                ? Aggregate.numbering(AggregateFunction.ROW_NUMBER, order)
                 : Sequence.by(order).inWindows(nested(value));
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.duckdb;
 
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
@@ -44,8 +45,7 @@ final class CorrelatedTotals {
                 .map(key -> new Projection(key.slot(), Expr.nothing(key.slot().type())))
                 .toList();
         List<Projection> aggregates = whole.aggregates().stream()
-                .map(each -> each.value() instanceof Aggregate call
-                                && call.function().equals(Aggregate.GROUPING)
+                .map(each -> each.value() instanceof Aggregate call && call.function() == AggregateFunction.GROUPING
                         ? new Projection(
                                 each.slot(),
                                 new Expr.Constant((1L << call.arguments().size()) - 1, call.type()))

@@ -3,6 +3,7 @@ package io.tidewater.dialect.duckdb;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -12,6 +13,7 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.plan.WindowFrame;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
@@ -39,7 +41,8 @@ final class ExpressionWriter {
     private static final int MAX_SQL_CHARS = 16 << 20;
 
     /** The aggregates that return their first argument's value in one of the rows. */
-    private static final Set<String> PICKING = Set.of("any_value", "arg_min", "arg_max");
+    private static final Set<AggregateFunction> PICKING =
+            Set.of(AggregateFunction.ANY_VALUE, AggregateFunction.ARG_MIN, AggregateFunction.ARG_MAX);
 
     private static final String SORT_KEY =
             "CASE WHEN %1$s IS NOT NULL THEN create_sort_key(%1$s, 'ASC NULLS LAST') END";
@@ -263,7 +266,7 @@ final class ExpressionWriter {
 
     private String aggregate(Aggregate aggregate, String arguments) {
         Aggregate.Clauses clauses = aggregate.clauses();
-        var sql = new StringBuilder(aggregate.function()).append(clauses.distinct() ? "(DISTINCT " : "(");
+        var sql = new StringBuilder(aggregate.function().sqlName()).append(clauses.distinct() ? "(DISTINCT " : "(");
         sql.append(arguments);
         sql.append(PlanWriter.clause(
                         " ORDER BY ", order(clauses.order(), clauses.distinct() ? this::write : this::key)))
@@ -273,16 +276,28 @@ final class ExpressionWriter {
         }
         Aggregate.Window window = clauses.window();
         if (window != null) {
-            String frame = window.frame()
-                    .replace("?", "%s")
-                    .formatted(window.offsets().stream().map(this::write).toArray());
             sql.append(" OVER (")
                     .append(PlanWriter.clause("PARTITION BY ", keys(window.partition())))
                     .append(PlanWriter.clause(" ORDER BY ", order(window.order())))
-                    .append(PlanWriter.clause(" ", frame))
+                    .append(frame(window.frame()))
                     .append(')');
         }
         return sql.toString();
+    }
+
+    private String frame(WindowFrame frame) {
+        return frame.isDefault()
+                ? ""
+                : " %s BETWEEN %s AND %s EXCLUDE %s"
+                        .formatted(frame.unit(), bound(frame.start()), bound(frame.end()), words(frame.exclusion()));
+    }
+
+    private String bound(WindowFrame.Bound bound) {
+        return (bound.offset() == null ? "" : write(bound.offset()) + " ") + words(bound.side());
+    }
+
+    private static String words(Enum<?> constant) {
+        return constant.name().replace('_', ' ');
     }
 
     private String subquery(Expr.Subquery subquery) {

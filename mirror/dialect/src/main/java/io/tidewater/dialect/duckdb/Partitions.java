@@ -39,7 +39,7 @@ final class Partitions {
         if (value instanceof Aggregate call && call.isWindowed()) {
             Aggregate.Window window = Objects.requireNonNull(call.clauses().window());
             List<Expr> keys = written.computeIfAbsent(Set.copyOf(window.partition()), _ -> padded(window.partition()));
-            return call.over(new Aggregate.Window(keys, window.order(), window.frame(), window.offsets()));
+            return call.over(new Aggregate.Window(keys, window.order(), window.frame()));
         }
         return value.contains(Aggregate.class::isInstance) ? value.map(this::rewrite) : value;
     }

@@ -59,7 +59,8 @@ public final class PlanWriter {
      *
      * @param attempt see {@link Prefixes}
      */
-    public static Written write(Plan.Select statement, int attempt) {
+    public static Written write(Plan.Select plan, int attempt) {
+        Plan.Select statement = AggregateLowering.apply(plan);
         var first = new PlanWriter(statement, attempt, Set.of());
         Written written = first.whole();
         Set<Plan.Select> repeated = first.subqueries.in(written.sql);

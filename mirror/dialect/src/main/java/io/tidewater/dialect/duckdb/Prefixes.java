@@ -2,6 +2,7 @@ package io.tidewater.dialect.duckdb;
 
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Comparison;
@@ -52,8 +53,8 @@ public final class Prefixes {
         var all = new Plan.Reference(recursion, fresh(recursion.plan().slots()));
         Plan.Select cut = Plan.Select.of(all, List.of(), copies(all.slots()))
                 .arranged(new Plan.Arrangement(List.of(), List.of(), length, Plan.Arrangement.NONE.offset()));
-        Plan.Select numbered = beside(cut, Aggregate.numbering("row_number", List.of()));
-        Plan.Select counted = beside(numbered, total("count", Core.TRUE));
+        Plan.Select numbered = beside(cut, Aggregate.numbering(AggregateFunction.ROW_NUMBER, List.of()));
+        Plan.Select counted = beside(numbered, total(AggregateFunction.COUNT, Core.TRUE));
         List<Slot> shown = counted.slots().subList(0, numbered.slots().size());
         this.prefix = new CommonTable(
                 first ? Plan.Select.of(counted, unless(counted.slots().getLast(), length), copies(shown)) : numbered);
@@ -123,7 +124,8 @@ public final class Prefixes {
                         order(keys, both.slots().subList(width, values.size())),
                         Rounds.enough(cut),
                         Plan.Arrangement.NONE.offset()));
-        Plan.Select checked = beside(wanted, total("max", wanted.slots().get(width)));
+        Plan.Select checked =
+                beside(wanted, total(AggregateFunction.MAX, wanted.slots().get(width)));
         return Plan.Select.of(checked, unless(checked.slots().getLast(), LAST), filling(query.slots(), checked.slots()))
                 .arranged(new Plan.Arrangement(
                         List.of(),
@@ -191,9 +193,9 @@ public final class Prefixes {
     }
 
     /** Over all rows, so that none passes until all are known. */
-    private static Expr total(String function, Expr value) {
+    private static Expr total(AggregateFunction function, Expr value) {
         return new Aggregate(function, SqlType.INT8, List.of(value), Aggregate.Clauses.NONE)
-                .over(new Aggregate.Window(List.of(), List.of(), "", List.of()));
+                .over(new Aggregate.Window(List.of(), List.of()));
     }
 
     private static List<Expr> unless(Slot slot, Expr value) {

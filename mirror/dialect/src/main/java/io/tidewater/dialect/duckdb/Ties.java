@@ -1,8 +1,8 @@
 package io.tidewater.dialect.duckdb;
 
 import io.tidewater.dialect.analysis.Sequence;
-import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -10,6 +10,7 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.syntax.Node.Frame.Unit;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
@@ -24,8 +25,6 @@ import java.util.stream.Stream;
  */
 final class Ties {
     private static final Operation SPELLED = Operation.sql("spelled", "CAST($0 AS VARCHAR)");
-    private static final Set<String> COLLECTING = Set.of("list", "string_agg");
-    private static final Set<String> RANKING = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
     private final Sequence sequence;
 
@@ -75,13 +74,13 @@ final class Ties {
     private static boolean showsOrder(Expr value) {
         return value instanceof Aggregate call
                 && (call.isWindowed()
-                        ? !RANKING.contains(call.function())
-                        : COLLECTING.contains(call.function()) || sumsFloats(call));
+                        ? !call.function().ranks()
+                        : call.function().collects() || sumsFloats(call));
     }
 
     /** Only a statistic's pieces and volatile values are summed as floats. */
     private static boolean sumsFloats(Aggregate call) {
-        return call.function().equals("sum") && call.type().kind().isFloat();
+        return call.function() == AggregateFunction.SUM && call.type().kind().isFloat();
     }
 
     static Plan.Select broken(Plan.Select select, Arms.Tables tables) {
@@ -131,16 +130,15 @@ final class Ties {
         Aggregate.Window window = call.clauses().window();
         if (window == null) {
             return inOrder(call, call.clauses().order());
-        } else if (RANKING.contains(call.function()) || sequence.keys().isEmpty()) {
+        } else if (call.function().ranks() || sequence.keys().isEmpty()) {
             return call;
-        } else if (Frames.isIgnoredBy(call)) {
-            return sequence.inWindows(
-                    call.over(new Aggregate.Window(window.partition(), window.order(), "", List.of())));
+        } else if (call.function().ignoresFrame()) {
+            return sequence.inWindows(call.over(new Aggregate.Window(window.partition(), window.order())));
         }
         Expr ordered = sequence.inWindows(call);
         if (!ordered.equals(call)) {
             return ordered;
-        } else if (window.frame().startsWith("ROWS")) {
+        } else if (window.frame().unit() == Unit.ROWS) {
             throw PgException.unsupported("ROWS with EXCLUDE GROUP or TIES in this correlated subquery");
         }
         // More keys in the window would part the peers that the frame goes by.
@@ -152,7 +150,7 @@ final class Ties {
             return call;
         }
         // Each sum sorts its own copy of its keys, and a statistic has up to twenty.
-        List<SortKey> keys = FloatAggregates.sumsPieces(call)
+        List<SortKey> keys = ComposedFloats.sumsPieces(call)
                 ? List.of(SortKey.ascending(call.arguments().getFirst()))
                 : sequence.after(order);
         return new Aggregate(
@@ -161,11 +159,10 @@ final class Ties {
 
     private static boolean dependsOnOrder(Aggregate call) {
         return switch (call.function()) {
-            case "any_value", "first_value", "last_value", "nth_value" -> true;
+            case ANY_VALUE, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
             // Equal texts are the same.
-            case "arg_min", "arg_max" ->
-                !call.type().is(Kind.TEXT) && !call.type().is(Kind.BYTEA);
-            default -> COLLECTING.contains(call.function()) || sumsFloats(call);
+            case ARG_MIN, ARG_MAX -> !call.type().is(Kind.TEXT) && !call.type().is(Kind.BYTEA);
+            default -> call.function().collects() || sumsFloats(call);
         };
     }
 

@@ -1,7 +1,7 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.duckdb.EngineErrors;
-import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
@@ -12,12 +12,10 @@ import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.type.PrintedType;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The general aggregates. */
@@ -28,11 +26,7 @@ final class AggregateFunctions {
     private AggregateFunctions() {}
 
     static void define(FunctionTable table) {
-        table.aggregate("count()").by(site -> {
-            Expr rows = unordered(site).aggregate("count", SqlType.INT8);
-            // The engine counts a frame that ends before it starts as negative.
-            return site.clauses().window() == null ? rows : site.inline("greatest($1, 0)", rows);
-        });
+        table.aggregate("count()").by(site -> unordered(site).aggregate(AggregateFunction.COUNT, SqlType.INT8));
         table.aggregate("count(any)").by(AggregateFunctions::count);
         table.aggregate("sum(T)").over("int2 int4").by(site -> total(site, site.at(0), SqlType.INT8));
         table.aggregate("sum(int8)").by(site -> total(site, site.at(0), SqlType.numeric(19 + SUM_DIGITS, 0)));
@@ -42,23 +36,26 @@ final class AggregateFunctions {
         table.aggregate("avg(T)").over("int2 int4 int8 numeric").by(site -> mean(site, site.at(0), "$1::numeric / $2"));
 
         table.aggregate("avg(interval)").by(site -> mean(site, site.at(0), "$1 / $2"));
-        for (String name : List.of("min", "max")) {
-            table.aggregate(name + "(any)").by(site -> extreme(unordered(site), name));
+        for (AggregateFunction function : List.of(AggregateFunction.MIN, AggregateFunction.MAX)) {
+            table.aggregate(function.sqlName() + "(any)").by(site -> extreme(unordered(site), function));
         }
         table.aggregate("bool_and every(bool)")
-                .by(site -> unordered(site).aggregate("bool_and", SqlType.BOOL, site.at(0)));
-        table.aggregate("bool_or(bool)").by(site -> unordered(site).aggregate("bool_or", SqlType.BOOL, site.at(0)));
-        for (String name : List.of("bit_and", "bit_or", "bit_xor")) {
-            table.aggregate(name + "(T)")
+                .by(site -> unordered(site).aggregate(AggregateFunction.BOOL_AND, SqlType.BOOL, site.at(0)));
+        table.aggregate("bool_or(bool)")
+                .by(site -> unordered(site).aggregate(AggregateFunction.BOOL_OR, SqlType.BOOL, site.at(0)));
+        for (AggregateFunction function :
+                List.of(AggregateFunction.BIT_AND, AggregateFunction.BIT_OR, AggregateFunction.BIT_XOR)) {
+            table.aggregate(function.sqlName() + "(T)")
                     .over("int2 int4 int8")
-                    .by(site -> unordered(site).aggregate(name, site.at(0).type(), site.at(0)));
+                    .by(site -> unordered(site).aggregate(function, site.at(0).type(), site.at(0)));
         }
         table.aggregate("array_agg(any)").by(site -> {
             Expr element = site.at(0);
             if (element.type().is(Kind.ARRAY)) {
                 throw PgException.unsupported("an array of several dimensions");
             }
-            Expr list = listed(site, element);
+            Expr list = collecting(site, element)
+                    .aggregate(AggregateFunction.LIST, element.type().list(), element);
             return Expr.Each.of(
                     list,
                     each -> Casts.toExactly(site.functions(), each, each.type().plain()));
@@ -94,12 +91,11 @@ final class AggregateFunctions {
         Expr value = site.clauses().distinct()
                 ? Comparisons.equalityKey(site.functions(), site.at(0))
                 : Decimals.value(site.at(0));
-        return unordered(site).aggregate("count", SqlType.INT8, value);
+        return unordered(site).aggregate(AggregateFunction.COUNT, SqlType.INT8, value);
     }
 
-    /** The engine's sum, which is of a wider type than the one given. */
-    static Expr total(Site site, Expr value, SqlType type) {
-        return Call.of(Core.CONVERT, type, unordered(site).aggregate("sum", type, value));
+    private static Expr total(Site site, Expr value, SqlType type) {
+        return unordered(site).aggregate(AggregateFunction.SUM, type, value);
     }
 
     private static Expr mean(Site site, Expr value, String quotient) {
@@ -115,40 +111,26 @@ final class AggregateFunctions {
             Site all = site.under(site.clauses().plain());
             return Decimals.isRescaled(site.at(0))
                     ? Decimals.rescaled(
-                            sum, all.aggregate("max", SqlType.INT4, Core.ifPresent(value, Decimals.scale(site.at(0)))))
+                            sum,
+                            all.aggregate(
+                                    AggregateFunction.MAX,
+                                    SqlType.INT4,
+                                    Core.ifPresent(value, Decimals.scale(site.at(0)))))
                     : sum;
         }
-        if (site.clauses().distinct()) {
-            return site.call("#sum_of_texts", Core.relabel(site.gather("array_agg", site.at(0)), SqlType.TEXT.array()));
-        }
-        if (site.at(0).isKnownEarly()) {
+        if (site.at(0).isKnownEarly() && !site.clauses().distinct()) {
             return site.inline("$1 * nullif($2, 0)", site.at(0), site.gather("count", site.at(0)));
         }
-        List<Expr> parts = Core.fields(Call.of(
-                FunctionTable.operation("#limbs"),
-                SqlType.record(Collections.nCopies(NumericSums.PARTS, new SqlType.Field("", SqlType.INT8))),
-                TextForms.print(site.functions(), site.at(0))));
-        SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
-        List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
-                .mapToObj(i -> site.cast(site.aggregate("sum", wide, parts.get(i)), SqlType.TEXT))
-                .toList();
-        return site.call(
-                "#sum_of_limbs",
-                Core.array(SqlType.TEXT, limbs),
-                site.aggregate("max", SqlType.INT8, parts.get(NumericSums.LIMBS)),
-                site.aggregate("bit_or", SqlType.INT8, parts.get(NumericSums.LIMBS + 1)));
+        return collecting(site, site.at(0))
+                .aggregate(AggregateFunction.NUMERIC_SUM, SqlType.NUMERIC, Decimals.free(site.at(0)));
     }
 
     private static Expr sumOfIntervals(Site site) {
         refuseDistinct(site, "interval");
-        Expr months = site.call("#whole_months", site.at(0));
-        Expr days = site.call("#day", site.at(0));
-        Expr micros = site.inline("\"#span\"($1) - ($2 * 30 + $3) * 86400000000", site.at(0), months, days);
-        SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
-        return site.call("#interval_of", total(site, months, wide), total(site, days, wide), total(site, micros, wide));
+        return unordered(site).aggregate(AggregateFunction.INTERVAL_SUM, SqlType.INTERVAL, site.at(0));
     }
 
-    private static Expr extreme(Site site, String name) {
+    private static Expr extreme(Site site, AggregateFunction function) {
         Expr value = Set.of(Kind.VARCHAR, Kind.NAME, Kind.CHAR)
                         .contains(site.at(0).type().kind())
                 ? site.cast(site.at(0), SqlType.TEXT)
@@ -159,7 +141,7 @@ final class AggregateFunctions {
                         && value.type().identity() != PrintedType.INET)
                 || Set.of(Kind.BOOL, Kind.UUID, Kind.JSON, Kind.JSONB)
                         .contains(value.type().kind())) {
-            throw Resolution.missing(name, false, List.of(value.type()));
+            throw Resolution.missing(function.sqlName(), false, List.of(value.type()));
         }
         Site all = site.under(site.clauses().plain());
         // PostgreSQL has these only for arrays, whose order is not that of an oidvector.
@@ -168,63 +150,38 @@ final class AggregateFunctions {
                 value.type().identity() == PrintedType.OIDVECTOR && value.type().is(Kind.ARRAY)
                         ? Core.relabel(value, SqlType.OID.array())
                         : value);
+        AggregateFunction picking =
+                function == AggregateFunction.MIN ? AggregateFunction.ARG_MIN : AggregateFunction.ARG_MAX;
         if (Decimals.isRescaled(value)) {
             return Decimals.rescaled(
-                    all.aggregate(name, key.type(), key),
-                    all.aggregate("arg_" + name, SqlType.INT4, Decimals.scale(value), key));
+                    all.aggregate(function, key.type(), key),
+                    all.aggregate(picking, SqlType.INT4, Decimals.scale(value), key));
         }
-        // The engine's own min and max keep their strings in memory that nothing bounds.
-        boolean unbounded =
-                Set.of(Kind.TEXT, Kind.BYTEA, Kind.ARRAY).contains(value.type().kind());
-        return key.equals(value) && !unbounded
-                ? all.aggregate(name, value.type(), value)
-                : all.aggregate("arg_" + name, value.type(), value, key);
+        return key.equals(value)
+                ? all.aggregate(function, value.type(), value)
+                : all.aggregate(picking, value.type(), value, key);
     }
 
-    /** A list of the values, which keeps their modifiers. */
-    static Expr listed(Site site, Expr value) {
-        Expr key = site.clauses().distinct() ? Comparisons.orderKey(site.functions(), value) : value;
-        if (key.equals(value)) {
-            return collecting(site, value).aggregate("list", value.type().list(), value);
-        }
-        Site all = site.under(
-                site.clauses().plain().ordered(collecting(site, key).clauses().order()));
-        Expr keys = all.aggregate("list", key.type().list(), key);
-        Expr values = all.aggregate("list", value.type().list(), value);
-        return Call.of(FunctionTable.operation("#where"), values.type(), values, site.call("#firsts", keys));
-    }
-
-    /** PostgreSQL finds distinct values by sorting, and so collects them in order. */
-    private static Site collecting(Site site, Expr value) {
+    /** PostgreSQL finds distinct values by sorting, and so takes them in order. */
+    static Site collecting(Site site, Expr value) {
         if (!site.clauses().distinct()) {
             return site;
         }
+        Expr key = Comparisons.orderKey(site.functions(), value);
         List<SortKey> order = site.clauses().order();
         return site.under(site.clauses()
                 .ordered(List.of(
                         order.isEmpty()
-                                ? new SortKey(value, false, false)
-                                : order.getFirst().with(value))));
+                                ? SortKey.ascending(key)
+                                : order.getFirst().with(key))));
     }
 
     private static Expr joined(Site site) {
-        Expr separator = site.at(1);
-        // The engine does not see that a call which may raise an error is the same as its own sort key.
-        if (separator.constant() != null
-                && !(site.clauses().distinct() && Comparisons.orderKey(site.functions(), site.at(0)) instanceof Call)) {
-            return collecting(site, site.at(0)).aggregate("string_agg", SqlType.TEXT, site.at(0), separator);
-        } else if (!separator.isKnownEarly()) {
+        if (!site.at(1).isKnownEarly()) {
             refuseDistinct(site, "text with separators that differ by row");
-            Site present = site.where(site.inline("$1 IS NOT NULL"));
-            return site.inline(
-                    "substr($1, length(coalesce($2[1], '')) + 1)",
-                    present.gather("string_agg", site.inline("coalesce($2, '') || $1"), Expr.text("")),
-                    present.gather("array_agg", separator));
         }
-        return site.inline(
-                "\"#join\"($1, coalesce($2, ''))",
-                site.where(site.inline("$1 IS NOT NULL")).gather("array_agg", site.at(0)),
-                separator);
+        return collecting(site, site.at(0))
+                .aggregate(AggregateFunction.STRING_AGG, SqlType.TEXT, site.at(0), site.at(1));
     }
 
     static void refuseDistinct(Site site, String type) {

@@ -1,11 +1,11 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ExactSum;
-import io.tidewater.dialect.value.Moments;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.List;
  * Sums floats exactly and rounds once, so that the order of DuckDB's threads cannot show. Each value is cut at fixed powers
  * of two into three integers, which DuckDB adds in 128 bits. The rare bits beyond those go to its integers of any length.
  */
-final class ExactFloatSums {
+public final class ExactFloatSums {
     /** The bits of {@link #traits}. */
     static final int NAN = 1;
 
@@ -59,26 +59,35 @@ final class ExactFloatSums {
     }
 
     /** Of the call's one argument, which must be the same each time that it is computed. */
-    static Expr sum(Site site) {
+    public static Expr sum(Site site) {
         SqlType type = site.at(0).type();
         Expr value = site.cast(site.at(0), SqlType.FLOAT8);
         List<Expr> parts = new ArrayList<>(List.of(
                 site.cast(Expr.integer(type.is(Kind.FLOAT4) ? Float.PRECISION : Double.PRECISION), SqlType.INT4),
                 traits(site, value)));
         for (String beyond : List.of("#above_limbs", "#below_limbs")) {
-            parts.add(site.call("#digits", site.aggregate("sum", SqlType.TEXT, site.call(beyond, value))));
+            parts.add(site.call(
+                    "#digits", site.aggregate(AggregateFunction.SUM, SqlType.TEXT, site.call(beyond, value))));
         }
         for (int limb = 0; limb < LIMBS; limb++) {
             Expr sum = site.aggregate(
-                    "sum", SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0), site.call("#limb" + limb, value));
+                    AggregateFunction.SUM,
+                    SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0),
+                    site.call("#limb" + limb, value));
             parts.addAll(List.of(site.call("#high_word", sum), site.call("#low_word", sum)));
         }
         return site.cast(site.call("#exact_sum", parts.toArray(Expr[]::new)), type);
     }
 
+    /** Whether the call's values are all finite, and one is beyond 1e140. */
+    public static Expr hasHugeValue(Site site) {
+        return site.inline("$1 = $2", traits(site, site.at(0)), Expr.integer(HUGE | NOT_MINUS_ZERO));
+    }
+
     /** What kinds of doubles there are among the values, or null if there are none. */
-    static Expr traits(Site site, Expr value) {
-        return site.under(site.clauses().plain()).aggregate("bit_or", SqlType.INT4, site.call("#traits", value));
+    private static Expr traits(Site site, Expr value) {
+        return site.under(site.clauses().plain())
+                .aggregate(AggregateFunction.BIT_OR, SqlType.INT4, site.call("#traits", value));
     }
 
     private static double total(Operation.Arguments parts) {
@@ -96,11 +105,7 @@ final class ExactFloatSums {
             sum = sum.plus(new ExactSum(BigInteger.valueOf((Long) parts.value(at)), (1 - limb) * LIMB_BITS))
                     .plus(new ExactSum(BigInteger.valueOf((Long) parts.value(at + 1)), -limb * LIMB_BITS));
         }
-        double rounded = sum.rounded(precision);
-        if (Double.isInfinite(precision == Float.PRECISION ? (float) rounded : rounded)) {
-            throw Moments.overflow();
-        }
-        return rounded;
+        return sum.toFloat(precision == Float.PRECISION);
     }
 
     private static ExactSum beyond(String digits, int exponent) {

@@ -60,7 +60,7 @@ public final class FunctionTable {
     }
 
     /** The operation of a building block that has one overload, for a caller that knows more about its result. */
-    static Operation operation(String name) {
+    public static Operation operation(String name) {
         return Objects.requireNonNull(ALL.operations.get(name), name);
     }
 

@@ -1,10 +1,10 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Numerics;
@@ -12,8 +12,11 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** The spread of exact numbers, and aggregates of rank. */
-final class StatisticalFunctions {
+public final class StatisticalFunctions {
     private static final Operation MODE = Operation.sql("mode", "list_aggregate($0, 'mode')");
+
+    /** For more percentiles than this, one sort is cheaper than a selection for each. */
+    private static final int FEW_FRACTIONS = 8;
 
     private StatisticalFunctions() {}
 
@@ -36,26 +39,45 @@ final class StatisticalFunctions {
         table.scalar("#interpolate(interval, interval, float8)").as("$1 + ($2 - $1) * $3");
         table.orderedSet("percentile_cont(float8, T)")
                 .over("float8 interval")
-                .by(site -> forOne(site, continuous(site, site.at(0))));
+                .by(site -> forOne(keyed(site), AggregateFunction.PERCENTILE_CONT));
         table.orderedSet("percentile_cont(float8[], T)")
                 .over("float8 interval")
-                .by(site -> forEach(site, fraction -> continuous(site, fraction)));
-        table.orderedSet("percentile_disc(float8, any)").by(site -> forOne(site, discrete(site, site.at(0))));
+                .by(site -> forEach(keyed(site), AggregateFunction.PERCENTILE_CONT));
+        table.orderedSet("percentile_disc(float8, any)")
+                .by(site -> forOne(keyed(site), AggregateFunction.PERCENTILE_DISC));
         table.orderedSet("percentile_disc(float8[], any)")
-                .by(site -> forEach(site, fraction -> discrete(site, fraction)));
-        table.orderedSet("mode(any)").by(site -> {
-            Expr value = site.at(0);
-            // The engine's mode takes no NaN for equal to another, and turns -0 into 0.
-            UnaryOperator<Expr> text = number -> site.inline("($1 + 0)::text", number);
-            Expr key = !value.type().scalar().kind().isFloat()
-                    ? Comparisons.equalityKey(site.functions(), value)
-                    : value.type().is(Kind.ARRAY) ? Expr.Each.of(value, text) : text.apply(value);
-            if (key.equals(value)) {
-                return Call.of(MODE, value.type(), sorted(site));
-            }
-            Expr keys = sorted(site, key);
-            return ArrayFunctions.element(sorted(site), site.call("#position", keys, Call.of(MODE, key.type(), keys)));
-        });
+                .by(site -> forEach(keyed(site), AggregateFunction.PERCENTILE_DISC));
+        table.orderedSet("mode(any)")
+                .by(site ->
+                        keyed(site).aggregate(AggregateFunction.MODE, site.at(0).type(), site.at(0)));
+    }
+
+    /** The call's mode, found in a sorted list of its values. */
+    public static Expr modeOfList(Site site) {
+        Expr value = site.at(0);
+        // DuckDB's mode takes no NaN for equal to another, and turns -0 into 0.
+        UnaryOperator<Expr> text = number -> site.inline("($1 + 0)::text", number);
+        Expr key = !value.type().scalar().kind().isFloat()
+                ? site.clauses().order().getFirst().value()
+                : value.type().is(Kind.ARRAY) ? Expr.Each.of(value, text) : text.apply(value);
+        if (key.equals(value)) {
+            return Call.of(MODE, value.type(), sorted(site));
+        }
+        Expr keys = sorted(site, key);
+        return ArrayFunctions.element(sorted(site), site.call("#position", keys, Call.of(MODE, key.type(), keys)));
+    }
+
+    /** A percentile of the call's last argument, found in a sorted list. So the fraction may differ by group. */
+    public static Expr percentileOfList(Site site, AggregateFunction function, Expr fraction) {
+        return function == AggregateFunction.PERCENTILE_CONT ? continuous(site, fraction) : discrete(site, fraction);
+    }
+
+    /** The same call, ordered by its value in the type that the function takes. */
+    private static Site keyed(Site site) {
+        Expr key = Comparisons.orderKey(
+                site.functions(), Choices.once(site.arguments().getLast()));
+        return site.under(
+                site.clauses().ordered(List.of(site.clauses().order().getFirst().with(key))));
     }
 
     private static void spread(FunctionTable table, String names, boolean sample, boolean root) {
@@ -79,11 +101,9 @@ final class StatisticalFunctions {
     }
 
     private static Expr sorted(Site site, Expr listed) {
-        Expr value = Choices.once(site.arguments().getLast());
-        SortKey key = site.clauses().order().getFirst().with(Comparisons.orderKey(site.functions(), value));
-        return site.under(site.clauses().ordered(List.of(key)))
-                .where(Core.not(Core.isNull(Decimals.value(value))))
-                .aggregate("list", listed.type().list(), listed);
+        Expr value = site.arguments().getLast();
+        return site.where(Core.not(Core.isNull(Decimals.value(value))))
+                .aggregate(AggregateFunction.LIST, listed.type().list(), listed);
     }
 
     private static Expr size(Site site) {
@@ -92,16 +112,37 @@ final class StatisticalFunctions {
     }
 
     /** Under a null fraction PostgreSQL still computes the values, and fails on a bad one. */
-    private static Expr forOne(Site site, Expr percentile) {
+    private static Expr forOne(Site site, AggregateFunction function) {
+        Expr percentile = percentile(site, function, site.at(0));
         return site.at(0).isNull() ? Core.after(size(site), percentile) : percentile;
     }
 
-    private static Expr forEach(Site site, UnaryOperator<Expr> percentile) {
-        Expr all = Expr.Each.of(site.at(0), fraction -> {
-            Expr value = percentile.apply(fraction);
-            return Casts.toExactly(site.functions(), value, value.type().plain());
-        });
-        return Core.ifPresent(sorted(site), all);
+    private static Expr forEach(Site site, AggregateFunction function) {
+        SqlType type = site.arguments().getLast().type().plain();
+        UnaryOperator<Expr> element =
+                fraction -> Casts.toExactly(site.functions(), percentile(site, function, fraction), type);
+        Expr all = site.at(0).constant() instanceof List<?> fractions
+                        && !fractions.isEmpty()
+                        && fractions.size() <= FEW_FRACTIONS
+                ? Core.array(
+                        type,
+                        fractions.stream()
+                                .map(each -> element.apply(new Expr.Constant(each, SqlType.FLOAT8)))
+                                .toList())
+                : Expr.Each.of(site.at(0), element);
+        return Core.when(site.inline("$1 > 0", size(site)), all, Expr.nothing(all.type()));
+    }
+
+    private static Expr percentile(Site site, AggregateFunction function, Expr fraction) {
+        if (!fraction.isKnownEarly()) {
+            return percentileOfList(site, function, fraction);
+        }
+        Expr value = site.arguments().getLast();
+        Expr percentile = site.aggregate(function, value.type(), value, fraction);
+        // A bad fraction fails even if there are no rows.
+        return fraction.constant() instanceof Double share && share >= 0 && share <= 1
+                ? percentile
+                : Core.ifPresent(site.call("#fraction", fraction), percentile);
     }
 
     private static Expr discrete(Site site, Expr fraction) {

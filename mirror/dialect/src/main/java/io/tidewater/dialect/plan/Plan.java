@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Rows, as an item of a FROM clause or as a whole query. */
@@ -245,6 +246,23 @@ public sealed interface Plan {
 
         public Select filtered(List<Expr> conditions) {
             return new Select(with, from, conditions, outputs, arrangement);
+        }
+
+        /** With each of its own expressions replaced. */
+        public Select mapExpressions(UnaryOperator<Expr> change) {
+            return new Select(
+                    with,
+                    from,
+                    where.stream().map(change).toList(),
+                    outputs.stream()
+                            .map(each -> new Projection(each.slot(), change.apply(each.value())))
+                            .toList(),
+                    new Arrangement(
+                            arrangement.distinctOn().stream().map(change).toList(),
+                            SortKey.map(arrangement.order(), change),
+                            change.apply(arrangement.limit()),
+                            change.apply(arrangement.offset()),
+                            SortKey.map(arrangement.usual(), change)));
         }
 
         public Select projecting(List<Projection> others) {

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.pushdown;
 
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Comparison;
@@ -29,7 +30,7 @@ public final class Pushdown {
     private record Fact(Slot slot, Condition condition) {}
 
     private static final int MAX_UNITED_TERMS = 256;
-    private static final Set<String> PICKING = Set.of("min", "max");
+    private static final Set<AggregateFunction> PICKING = Set.of(AggregateFunction.MIN, AggregateFunction.MAX);
 
     private final List<Plan.Scan> scans;
     private final Map<Slot, Integer> scanOf = new HashMap<>();

@@ -3,6 +3,7 @@ package io.tidewater.dialect.rewrite;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -34,8 +35,16 @@ public final class Leakproof {
             Core.RELABEL,
             Core.WIDEN);
 
-    private static final Set<String> AGGREGATES =
-            Set.of("count", "min", "max", "any_value", "bool_and", "bool_or", "row_number", "rank", "dense_rank");
+    private static final Set<AggregateFunction> AGGREGATES = Set.of(
+            AggregateFunction.COUNT,
+            AggregateFunction.MIN,
+            AggregateFunction.MAX,
+            AggregateFunction.ANY_VALUE,
+            AggregateFunction.BOOL_AND,
+            AggregateFunction.BOOL_OR,
+            AggregateFunction.ROW_NUMBER,
+            AggregateFunction.RANK,
+            AggregateFunction.DENSE_RANK);
 
     /** Ten billion such values add up within 38 digits. */
     private static final int SUMMABLE_DIGITS = 28;
@@ -86,9 +95,9 @@ public final class Leakproof {
 
     private static boolean holdsOfAggregate(Aggregate call) {
         Aggregate.Window window = call.clauses().window();
-        if (window != null && !window.offsets().isEmpty()) {
+        if (window != null && !window.frame().offsets().isEmpty()) {
             return false;
-        } else if (!call.function().equals("sum")) {
+        } else if (call.function() != AggregateFunction.SUM) {
             return AGGREGATES.contains(call.function());
         }
         SqlType term = call.arguments().getFirst().type();

@@ -3,6 +3,7 @@ package io.tidewater.dialect.shape;
 import static io.tidewater.dialect.shape.NoShapeException.unless;
 
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -40,16 +41,21 @@ final class TotalsReader {
         grouping.keys().forEach(key -> addGroup(key.slot(), key.value()));
         for (Plan.Projection output : grouping.aggregates()) {
             var aggregate = (Aggregate) output.value();
-            Optional<FreeSums.Substitute> substitute = FreeSums.of(aggregate);
-            if (aggregate.function().equals("any_value") && aggregate.clauses().equals(Aggregate.Clauses.NONE)) {
+
+            if (aggregate.function() == AggregateFunction.ANY_VALUE
+                    && aggregate.clauses().equals(Aggregate.Clauses.NONE)) {
                 addGroup(output.slot(), aggregate.arguments().getFirst());
-            } else if (aggregate.function().equals("count")
+            } else if (aggregate.function() == AggregateFunction.COUNT
                     && aggregate.clauses().distinct()) {
                 addCounted(output.slot(), aggregate);
-            } else if (substitute.isPresent()) {
-                Shape.Total kept =
-                        totals.computeIfAbsent(substitute.get().kept(), each -> total(new Slot(each.type()), each));
-                outputs.add(new Plan.Projection(output.slot(), substitute.get().from(kept.slot())));
+            } else if (aggregate.function() == AggregateFunction.NUMERIC_SUM
+                    && !aggregate.clauses().distinct()) {
+                outputs.add(new Plan.Projection(
+                        output.slot(),
+                        Aggregate.replaceIn(
+                                FreeSums.inParts(aggregate),
+                                part -> totals.computeIfAbsent(part, _ -> total(new Slot(part.type()), part))
+                                        .slot())));
             } else {
                 totals.put(aggregate, total(output.slot(), aggregate));
                 keep(output.slot());
@@ -108,10 +114,10 @@ final class TotalsReader {
 
     private Shape.Total total(Slot slot, Aggregate aggregate) {
         Shape.Fold fold = switch (aggregate.function()) {
-            case "count" -> Shape.Fold.COUNT;
-            case "sum" -> Shape.Fold.SUM;
-            case "min", "bool_and" -> Shape.Fold.MIN;
-            case "max", "bool_or" -> Shape.Fold.MAX;
+            case COUNT -> Shape.Fold.COUNT;
+            case SUM -> Shape.Fold.SUM;
+            case MIN, BOOL_AND -> Shape.Fold.MIN;
+            case MAX, BOOL_OR -> Shape.Fold.MAX;
             default ->
                 throw new NoShapeException(
                         "it has an aggregate other than count, exact sum and avg, and min and max of numbers and times");

@@ -7,13 +7,30 @@ import java.math.BigInteger;
  * order or in parts, and be taken away again.
  */
 public record ExactSum(BigInteger units, int exponent) {
+    /** Of one finite term. */
+    public static ExactSum of(double term) {
+        int exponent = Math.max(Math.getExponent(term), Double.MIN_EXPONENT) - (Double.PRECISION - 1);
+        return new ExactSum(BigInteger.valueOf((long) Math.scalb(term, -exponent)), exponent);
+    }
+
     public ExactSum plus(ExactSum other) {
         if (other.units.signum() == 0) {
             return this;
+        } else if (units.signum() == 0) {
+            return other;
         }
         int least = Math.min(exponent, other.exponent);
         return new ExactSum(
                 units.shiftLeft(exponent - least).add(other.units.shiftLeft(other.exponent - least)), least);
+    }
+
+    /** The nearest real or double. It fails as PostgreSQL does if there is none. */
+    public double toFloat(boolean real) {
+        double rounded = rounded(real ? Float.PRECISION : Double.PRECISION);
+        if (Double.isInfinite(real ? (float) rounded : rounded)) {
+            throw Moments.overflow();
+        }
+        return rounded;
     }
 
     /**

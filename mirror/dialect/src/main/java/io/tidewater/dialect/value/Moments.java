@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Moments(double n, double sx, double sxx, double sy, double syy, double sxy) {
     private static final Splitter NUMBERS =
             Splitter.on(CharMatcher.anyOf("[], ")).omitEmptyStrings();
-    private static final Moments NONE = new Moments(0, 0, 0, 0, 0, 0);
+    public static final Moments NONE = new Moments(0, 0, 0, 0, 0, 0);
     private static final MathContext FINE = new MathContext(60);
 
     /** @param list the engine's text for a list of doubles, or of pairs [y, x] */
@@ -32,11 +32,10 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
     /**
      * Without rounding on the way.
      *
-     * @param sums four each for x and x², and of a pair for y, y² and xy: three that add up to it, and then for a value its rounded sum, and
+     * @param parts four each for x and x², and of a pair for y, y² and xy: three that add up to it, and then for a value its rounded sum, and
      *     for a product what the three have too much
      */
-    public static Moments ofSums(long count, String sums) {
-        double[] parts = numbers(sums);
+    public static Moments ofSums(long count, double[] parts) {
         double sxx = Double.isFinite(parts[3]) ? spread(count, parts, 4, 0, 0) : Double.NaN;
         if (parts.length == 8) {
             return new Moments(count, parts[3], sxx, parts[3], sxx, sxx);
@@ -49,6 +48,11 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
                 parts[11],
                 syy,
                 Double.isNaN(sxx + syy) ? Double.NaN : spread(count, parts, 16, 0, 8));
+    }
+
+    /** The same, from DuckDB's text for a list of the parts. */
+    public static Moments ofSums(long count, String parts) {
+        return ofSums(count, numbers(parts));
     }
 
     /** The sum of the products of two values' distances from their means, by where the parts of their sums begin. */
@@ -105,10 +109,10 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
             Work.step(1 + end - next);
             for (; next < end; next++) {
                 if (!absent.get(next)) {
-                    state = summed ? state.plus(y[next], real) : state.plus(y[next], x[next], pairs);
+                    state = summed ? state.plusTerm(y[next], real) : state.plus(y[next], x[next], pairs);
                 }
             }
-            Double result = !summed ? state.statistic(name) : state.n == 0 ? null : Double.valueOf(state.sx);
+            Double result = summed ? state.total() : state.statistic(name);
             results.append(row == 0 ? "" : ",").append(result == null ? "NULL" : result.toString());
         }
         return results.append(']').toString();
@@ -130,8 +134,13 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
     }
 
     /** Only the sum. */
-    private Moments plus(double term, boolean real) {
+    public Moments plusTerm(double term, boolean real) {
         return new Moments(n + 1, add(n == 0 ? -0.0 : sx, term, real), 0, 0, 0, 0);
+    }
+
+    /** The sum, or null if there are no terms. */
+    public @Nullable Double total() {
+        return n == 0 ? null : Double.valueOf(sx);
     }
 
     private static double add(double sum, double term, boolean real) {
@@ -183,7 +192,7 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
     }
 
     /** The algorithm of Youngs and Cramer, which PostgreSQL rounds differently for one argument and for two. */
-    private Moments plus(double y, double x, boolean pairs) {
+    public Moments plus(double y, double x, boolean pairs) {
         if (n == 0) {
             return new Moments(1, sx + x, x * 0 + 0, sy + y, y * 0 + 0, x * 0 + y * 0 + 0);
         }

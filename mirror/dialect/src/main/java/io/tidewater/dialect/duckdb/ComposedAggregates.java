@@ -1,0 +1,118 @@
+package io.tidewater.dialect.duckdb;
+
+import io.tidewater.dialect.function.FunctionTable;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.Site;
+import io.tidewater.dialect.function.StatisticalFunctions;
+import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.NumericSums;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Writes the aggregates that DuckDB lacks, or computes otherwise than PostgreSQL, as expressions over those that it has. */
+final class ComposedAggregates {
+    private static final Set<Kind> OF_ANY_LENGTH = Set.of(Kind.TEXT, Kind.BYTEA, Kind.ARRAY);
+
+    private ComposedAggregates() {}
+
+    static Expr of(Functions functions, Aggregate call) {
+        var site = new Site(functions, call.arguments(), call.clauses());
+        return switch (call.function()) {
+            // DuckDB's sum is of a wider type.
+            case SUM -> Call.of(Core.CONVERT, call.type(), call);
+            case NUMERIC_SUM -> sumOfNumerics(site);
+            case INTERVAL_SUM -> sumOfIntervals(site);
+            case MIN -> extreme(call, AggregateFunction.ARG_MIN);
+            case MAX -> extreme(call, AggregateFunction.ARG_MAX);
+            case LIST -> listed(site, site.at(0));
+            case STRING_AGG -> joined(site);
+            case PERCENTILE_CONT, PERCENTILE_DISC ->
+                StatisticalFunctions.percentileOfList(
+                        new Site(functions, call.arguments().reversed(), call.clauses()), call.function(), site.at(1));
+            case MODE -> StatisticalFunctions.modeOfList(site);
+            default -> call.function().addsFloats() ? ComposedFloats.of(site, call) : call;
+        };
+    }
+
+    /** DuckDB's own min and max keep their strings in memory that nothing bounds. */
+    private static Expr extreme(Aggregate call, AggregateFunction picking) {
+        Expr value = call.arguments().getFirst();
+        return OF_ANY_LENGTH.contains(value.type().kind()) ? call.calling(picking, List.of(value, value)) : call;
+    }
+
+    static Expr total(Site site, Expr value, SqlType type) {
+        return Call.of(Core.CONVERT, type, site.aggregate(AggregateFunction.SUM, type, value));
+    }
+
+    private static Expr sumOfNumerics(Site site) {
+        if (site.clauses().distinct()) {
+            return site.call("#sum_of_texts", Core.relabel(listed(site, site.at(0)), SqlType.TEXT.array()));
+        }
+        List<Expr> parts = Core.fields(Call.of(
+                FunctionTable.operation("#limbs"),
+                SqlType.record(Collections.nCopies(NumericSums.PARTS, new SqlType.Field("", SqlType.INT8))),
+                TextForms.print(site.functions(), site.at(0))));
+        SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
+        List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
+                .mapToObj(i -> site.cast(site.aggregate(AggregateFunction.SUM, wide, parts.get(i)), SqlType.TEXT))
+                .toList();
+        return site.call(
+                "#sum_of_limbs",
+                Core.array(SqlType.TEXT, limbs),
+                site.aggregate(AggregateFunction.MAX, SqlType.INT8, parts.get(NumericSums.LIMBS)),
+                site.aggregate(AggregateFunction.BIT_OR, SqlType.INT8, parts.get(NumericSums.LIMBS + 1)));
+    }
+
+    private static Expr sumOfIntervals(Site site) {
+        Expr months = site.call("#whole_months", site.at(0));
+        Expr days = site.call("#day", site.at(0));
+        Expr micros = site.inline("\"#span\"($1) - ($2 * 30 + $3) * 86400000000", site.at(0), months, days);
+        SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
+        return site.call("#interval_of", total(site, months, wide), total(site, days, wide), total(site, micros, wide));
+    }
+
+    /** A list of the values, which keeps their modifiers. */
+    static Expr listed(Site site, Expr value) {
+        Expr key = site.clauses().distinct() ? distinctKey(site) : value;
+        if (key.equals(value)) {
+            return site.aggregate(AggregateFunction.LIST, value.type().list(), value);
+        }
+        Site all = site.under(site.clauses().plain().ordered(site.clauses().order()));
+        Expr values = listed(all, value);
+        return Call.of(
+                FunctionTable.operation("#where"), values.type(), values, site.call("#firsts", listed(all, key)));
+    }
+
+    private static Expr distinctKey(Site site) {
+        return site.clauses().order().getFirst().value();
+    }
+
+    private static Expr joined(Site site) {
+        Expr separator = site.at(1);
+        // DuckDB does not see that a call which may raise an error is the same as its own sort key.
+        if (separator.constant() != null && !(site.clauses().distinct() && distinctKey(site) instanceof Call)) {
+            return site.aggregate(AggregateFunction.STRING_AGG, SqlType.TEXT, site.at(0), separator);
+        }
+        Site present = site.where(site.inline("$1 IS NOT NULL"));
+        if (separator.isKnownEarly()) {
+            return site.inline("\"#join\"($1, coalesce($2, ''))", listed(present, site.at(0)), separator);
+        }
+        return site.inline(
+                "substr($1, length(coalesce($2[1], '')) + 1)",
+                present.aggregate(
+                        AggregateFunction.STRING_AGG,
+                        SqlType.TEXT,
+                        site.inline("coalesce($2, '') || $1"),
+                        Expr.text("")),
+                listed(present, separator));
+    }
+}
