@@ -173,6 +173,10 @@ public final class Settings {
             Units::bytes);
     public static final Setting<Duration> QUERY_QUICK_TIME =
             duration("query.quick_time", "500ms", "Processor time after which a query counts as heavy.");
+    public static final Setting<Duration> QUERY_OVERLOAD_WAIT = duration(
+            "query.overload_wait",
+            "500ms",
+            "How long a query may wait for its turn on an overloaded node. After that it gets `53000`.");
     public static final Setting<Long> QUERY_HEAVY_QUERIES = count(
             "query.heavy_queries",
             "3",

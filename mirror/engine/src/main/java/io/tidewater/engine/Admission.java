@@ -7,11 +7,17 @@ import io.tidewater.engine.duckdb.DuckException;
 import io.tidewater.scan.ReadException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how many queries work at each stage, and watches them from threads of its own. */
@@ -19,18 +25,22 @@ final class Admission implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int WATCH_MILLIS = 10;
     private static final int MEMORY_WATCH_MILLIS = 50;
+    private static final int OVERLOAD_WATCH_MILLIS = 50;
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /** Each holds a connection of the quick lane, and its memory. */
     private static final int MAX_FETCHING = 48;
 
     private final EngineLimits limits;
     private final Gate lookupGate;
+    private final Gate largeGate = new Gate(Math.max(1, CORES - Math.ceilDiv(CORES, 8)));
     private final Gate quickGate;
     private final Gate waitingRoom = new Gate(MAX_FETCHING);
     private final Gate lookupWaitingRoom = new Gate(4 * MAX_FETCHING);
     private final Gate heavyGate;
     private final Gate longGate;
     private final Gate streamGate;
+    private final LongAdder refused = new LongAdder();
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
 
@@ -38,7 +48,7 @@ final class Admission implements AutoCloseable {
     Admission(EngineLimits limits, MemoryGuard memory) {
         this.limits = limits;
         // A place is held while its next thread wakes, which can take longer than the work.
-        lookupGate = new Gate(4 * limits.quickQueries());
+        lookupGate = new Gate(limits.quickQueries());
         quickGate = new Gate(limits.quickQueries());
         heavyGate = new Gate(limits.heavyQueries());
         longGate = new Gate(limits.heavyQueries());
@@ -46,6 +56,40 @@ final class Admission implements AutoCloseable {
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
         watchdog.scheduleWithFixedDelay(() -> memory.watch(working), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** @param processorNanos the time that the node has computed for, which may fall when its worker is replaced */
+    @SuppressWarnings("FutureReturnValueIgnored") // It runs until the engine closes.
+    void refuseOverload(Duration longestWait, LongSupplier processorNanos) {
+        List<Overload> watches = Stream.of(largeGate, quickGate, lookupGate)
+                .map(gate -> new Overload(gate, longestWait))
+                .toList();
+        var last = new AtomicLong(processorNanos.getAsLong());
+        watchdog.scheduleWithFixedDelay(
+                () -> {
+                    long now = processorNanos.getAsLong();
+                    long passed = Math.max(0, now - last.getAndSet(now)) / CORES;
+                    watches.forEach(watch -> refused.add(watch.advance(passed)));
+                },
+                0,
+                OVERLOAD_WATCH_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    long refused() {
+        return refused.sum();
+    }
+
+    /** A turn that starts among the lookups, and {@linkplain RunningQuery#giveWay gives way}. Null if the task gave that, or ran out of time. */
+    <T> @Nullable T inJava(RunningQuery query, Supplier<@Nullable T> task) {
+        try {
+            return this.<@Nullable T>turn(Stage.LOOKUP, query, () -> {
+                query.beginTurns(new Turns(largeGate, limits.quickTime()));
+                return task.get();
+            });
+        } catch (RunningQuery.TrialOver _) {
+            return null;
+        }
     }
 
     /** Waits for a place, does the task under the watchdog, and turns its errors into PostgreSQL's. */
@@ -92,7 +136,11 @@ final class Admission implements AutoCloseable {
     }
 
     int queued() {
-        return lookupGate.queueLength() + quickGate.queueLength() + heavyGate.queueLength() + longGate.queueLength();
+        return lookupGate.queueLength()
+                + largeGate.queueLength()
+                + quickGate.queueLength()
+                + heavyGate.queueLength()
+                + longGate.queueLength();
     }
 
     @Override

@@ -49,6 +49,13 @@ public final class Failures {
                 .withDetail("It ran out of memory, failed or was killed. The query node's log may say which.");
     }
 
+    static PgException overloaded() {
+        return new PgException(
+                        SqlState.INSUFFICIENT_RESOURCES, "this query node is overloaded, and has refused the query")
+                .withHint(
+                        "Try again shortly. If it lasts, add query nodes, or raise query.overload_wait to let queries wait.");
+    }
+
     static PgException tooManyOpenResults() {
         return new PgException(SqlState.INSUFFICIENT_RESOURCES, "too many large results are waiting for their clients")
                 .withHint("Close cursors that are no longer read.");

@@ -2,18 +2,21 @@ package io.tidewater.engine;
 
 import io.tidewater.scan.Cancellation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shares some places between users, and each user's between its tenants. A free place goes to the waiting user who holds the
- * fewest, there to the tenant who does, and then by order of arrival. One tenant may hold them all, but cannot be made to give
+ * fewest, there to the tenant who does, then to the lowest rank, and then by order of arrival. One tenant may hold them all, but cannot be made to give
  * any back. So there are as many guest places again, one for each user who has no other. Tenants who have none may take half.
  *
  * <p>Unlike with a semaphore's timed waits, a thread keeps its place in the queue while it checks for cancellation.
@@ -24,14 +27,41 @@ final class Gate {
     /** Thousands may wait, and each check is a wake-up. */
     private static final long LAST_CHECK_NANOS = 500_000_000;
 
+    private static final Comparator<Waiter> ORDER =
+            Comparator.<Waiter>comparingInt(waiter -> waiter.rank).thenComparingLong(waiter -> waiter.ticket);
+
+    private enum State {
+        WAITING,
+        ADMITTED,
+        REFUSED
+    }
+
     private static final class Waiter {
         final Thread thread = Thread.currentThread();
-        volatile boolean admitted;
+        final Tenant tenant;
+        final int rank;
+        final long ticket;
+        /** The time on the gate's clock from which its wait counts. */
+        final long sinceNanos;
+
+        volatile State state = State.WAITING;
+
+        Waiter(Tenant tenant, int rank, long ticket, long sinceNanos) {
+            this.tenant = tenant;
+            this.rank = rank;
+            this.ticket = ticket;
+            this.sinceNanos = sinceNanos;
+        }
     }
 
     private static final class Part {
-        final SequencedSet<Waiter> waiting = new LinkedHashSet<>();
+        final SequencedSet<Waiter> waiting = new TreeSet<>(ORDER);
         int held;
+
+        /** The lowest goes first. */
+        long claim() {
+            return (long) held << Integer.SIZE | waiting.getFirst().rank;
+        }
     }
 
     private static final class Share {
@@ -45,9 +75,9 @@ final class Gate {
 
         Part next() {
             Part next = turns.getFirst();
-            for (Iterator<Part> others = turns.iterator(); next.held > 0 && others.hasNext(); ) {
+            for (Iterator<Part> others = turns.iterator(); next.claim() > 0 && others.hasNext(); ) {
                 Part other = others.next();
-                next = other.held < next.held ? other : next;
+                next = other.claim() < next.claim() ? other : next;
             }
             return next;
         }
@@ -62,31 +92,105 @@ final class Gate {
     private final SequencedSet<Share> turns = new LinkedHashSet<>();
 
     private int held;
+    private int waiting;
+    private long tickets;
+    private long clockNanos;
 
     Gate(int places) {
         this.places = places;
     }
 
     void enter(Tenant tenant, Cancellation cancellation) {
+        enter(tenant, 0, 0, cancellation);
+    }
+
+    /**
+     * @param graceNanos how much longer than others it may wait before it is {@linkplain #refuseAfter refused}
+     * @throws io.tidewater.pgsql.PgException 53000 if it is
+     */
+    void enter(Tenant tenant, int rank, long graceNanos, Cancellation cancellation) {
         Waiter waiter;
         synchronized (this) {
             if (enterIfFree(tenant)) {
                 return;
             }
-            waiter = new Waiter();
-            part(tenant).waiting.add(waiter);
-            share(tenant).turns.add(part(tenant));
-            turns.add(share(tenant));
+            waiter = queue(tenant, rank, ++tickets, graceNanos);
         }
+        await(waiter, cancellation);
+    }
+
+    /** Offers the caller's place to those who wait, and queues ahead of its own rank. If it throws, the caller has no place. */
+    void giveWay(Tenant tenant, int rank, long graceNanos, Cancellation cancellation) {
+        Waiter waiter;
+        List<Waiter> admitted;
+        synchronized (this) {
+            if (waiting == 0) {
+                return;
+            }
+            waiter = queue(tenant, rank, Long.MIN_VALUE + ++tickets, graceNanos);
+            admitted = release(tenant);
+        }
+        wake(admitted);
+        await(waiter, cancellation);
+    }
+
+    private Waiter queue(Tenant tenant, int rank, long ticket, long graceNanos) {
+        var waiter = new Waiter(tenant, rank, ticket, clockNanos + graceNanos);
+        part(tenant).waiting.add(waiter);
+        share(tenant).turns.add(part(tenant));
+        turns.add(share(tenant));
+        waiting++;
+        return waiter;
+    }
+
+    private void await(Waiter waiter, Cancellation cancellation) {
         try {
-            for (long pause = FIRST_CHECK_NANOS; !waiter.admitted; pause = Math.min(2 * pause, LAST_CHECK_NANOS)) {
+            for (long pause = FIRST_CHECK_NANOS;
+                    waiter.state == State.WAITING;
+                    pause = Math.min(2 * pause, LAST_CHECK_NANOS)) {
                 cancellation.check();
                 LockSupport.parkNanos(pause);
             }
         } catch (RuntimeException e) {
-            giveUp(tenant, waiter);
+            giveUp(waiter);
             throw e;
         }
+        if (waiter.state == State.REFUSED) {
+            throw Failures.overloaded();
+        }
+    }
+
+    /** Moves the clock by which waits are measured, and returns the longest. */
+    synchronized long advance(long nanos) {
+        clockNanos += nanos;
+        return waiters()
+                .mapToLong(waiter -> clockNanos - waiter.sinceNanos)
+                .max()
+                .orElse(0);
+    }
+
+    /** Fails all who have waited for longer, and returns how many they are. */
+    int refuseAfter(long nanos) {
+        List<Waiter> refused;
+        synchronized (this) {
+            refused = waiters()
+                    .filter(waiter -> clockNanos - waiter.sinceNanos > nanos)
+                    .toList();
+            for (Waiter waiter : refused) {
+                remove(waiter);
+                waiter.state = State.REFUSED;
+            }
+        }
+        wake(refused);
+        return refused.size();
+    }
+
+    private Stream<Waiter> waiters() {
+        return turns.stream().flatMap(share -> share.turns.stream()).flatMap(part -> part.waiting.stream());
+    }
+
+    private static void wake(List<Waiter> waiters) {
+        waiters.forEach(waiter -> LockSupport.unpark(waiter.thread));
     }
 
     /** It passes nobody, since whoever may enter is let in at once. */
@@ -109,7 +213,7 @@ final class Gate {
 
     void leave(Tenant tenant) {
         // A thread that is woken may take this one's core, and all others would then wait for the lock.
-        release(tenant).forEach(waiter -> LockSupport.unpark(waiter.thread));
+        wake(release(tenant));
     }
 
     private synchronized List<Waiter> release(Tenant tenant) {
@@ -120,10 +224,7 @@ final class Gate {
     }
 
     synchronized int queueLength() {
-        return turns.stream()
-                .flatMap(share -> share.turns.stream())
-                .mapToInt(part -> part.waiting.size())
-                .sum();
+        return waiting;
     }
 
     private void count(Share share, Part part, int taken) {
@@ -150,7 +251,8 @@ final class Gate {
             if (!share.turns.isEmpty()) {
                 turns.add(share);
             }
-            waiter.admitted = true;
+            waiting--;
+            waiter.state = State.ADMITTED;
             admitted.add(waiter);
         }
         return admitted;
@@ -166,11 +268,17 @@ final class Gate {
         return next;
     }
 
-    private synchronized void giveUp(Tenant tenant, Waiter waiter) {
-        if (waiter.admitted) {
-            leave(tenant);
-            return;
+    private synchronized void giveUp(Waiter waiter) {
+        switch (waiter.state) {
+            case ADMITTED -> leave(waiter.tenant);
+            case WAITING -> remove(waiter);
+            case REFUSED -> {}
         }
+    }
+
+    private void remove(Waiter waiter) {
+        waiting--;
+        Tenant tenant = waiter.tenant;
         Share share = share(tenant);
         Part part = part(tenant);
         part.waiting.remove(waiter);

@@ -1,6 +1,7 @@
 package io.tidewater.engine;
 
 import com.google.common.base.Suppliers;
+import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
@@ -9,6 +10,8 @@ import io.tidewater.engine.RunningQuery.Stage;
 import io.tidewater.engine.WorkerProtocol.Order;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,6 +68,7 @@ public final class QueryEngine implements AutoCloseable {
         results = new ResultCache(limits.resultCacheBytes());
         metrics.watch("queries_running", admission::running);
         metrics.watch("queries_queued", admission::queued);
+        metrics.watch("queries_refused_total", admission::refused);
         metrics.watch("heavy_queries_total", heavyRuns::sum);
         metrics.watch(
                 "engine_memory_bytes",
@@ -122,6 +126,20 @@ public final class QueryEngine implements AutoCloseable {
     public <T> T lookUp(RunningQuery query, Supplier<T> task) {
         quickAnswers.increment();
         return admission.turn(Stage.LOOKUP, query, task);
+    }
+
+    /** Runs a query on this thread. The task must {@link RunningQuery#giveWay} often. Null if it gave that, or ran out of time. */
+    public <T> @Nullable T inJava(RunningQuery query, Supplier<@Nullable T> task) {
+        quickAnswers.increment();
+        return admission.inJava(query, task);
+    }
+
+    /** From now on, an {@link Overload} lets no query wait for longer. Heavy ones wait as before. */
+    public void refuseOverload(Duration longestWait) {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        admission.refuseOverload(
+                longestWait,
+                () -> system.getProcessCpuTime() + workers.processorTime().toNanos());
     }
 
     /** Where a job would start now. It plans the scans, which can take as long as a scan and so counts as heavy work. */

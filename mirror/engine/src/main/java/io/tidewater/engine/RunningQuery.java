@@ -65,6 +65,9 @@ public final class RunningQuery implements Cancellation {
     /** DuckDB may take this long to notice an interrupt. */
     private static final Duration HALT_PATIENCE = Duration.ofSeconds(2);
 
+    /** A run that holds a lookup's place for longer, without giving way, loses it. */
+    private static final long LONGEST_LOOKUP_NANOS = Duration.ofMillis(20).toNanos();
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Tenant tenant;
@@ -78,6 +81,7 @@ public final class RunningQuery implements Cancellation {
     private @Nullable Gate place;
     private @Nullable Gate waitingRoom;
     private @Nullable Trial trial;
+    private @Nullable Turns turns;
     private @Nullable Runnable interrupt;
 
     public RunningQuery(String user, Cancellation client) {
@@ -107,6 +111,58 @@ public final class RunningQuery implements Cancellation {
         if (trialOver) {
             throw new TrialOver();
         }
+    }
+
+    /**
+     * Like {@link #check}, for a {@linkplain QueryEngine#inJava run in Java}, which waits here for cheaper ones once it proves
+     * large. It is for the run's own thread, while that holds no lock and loads nothing for others.
+     *
+     * @throws io.tidewater.pgsql.PgException 53000 if the node is overloaded
+     */
+    public void giveWay() {
+        check();
+        Turns mine = turns;
+        if (mine != null && mine.isDue()) {
+            mine.measure();
+            if (mine.isOutOfTime()) {
+                throw new TrialOver();
+            }
+            if (mine.isLarge()) {
+                queueAgain(mine);
+            }
+            mine.beginNext();
+        }
+    }
+
+    /** Says how many rows the run is about to read, and {@linkplain #giveWay gives way} at once if they are many. */
+    public void expectRows(long rows) {
+        if (turns != null) {
+            turns.expectRows(rows);
+        }
+        giveWay();
+    }
+
+    private void queueAgain(Turns mine) {
+        Gate held;
+        synchronized (this) {
+            held = Objects.requireNonNull(place);
+            place = null;
+            stage = Stage.QUEUED;
+        }
+        if (held.equals(mine.gate)) {
+            held.giveWay(tenant, mine.rank(), mine.graceNanos(), this);
+        } else {
+            held.leave(tenant);
+            mine.gate.enter(tenant, mine.rank(), mine.graceNanos(), this);
+        }
+        synchronized (this) {
+            place = mine.gate;
+            stage = Stage.LOOKUP;
+        }
+    }
+
+    synchronized void beginTurns(Turns fresh) {
+        turns = fresh;
     }
 
     void checkClient() {
@@ -215,8 +271,11 @@ public final class RunningQuery implements Cancellation {
         if (halt != null) {
             halt.left.complete(null);
         }
-        Objects.requireNonNull(place).leave(tenant);
+        if (place != null) {
+            place.leave(tenant);
+        }
         place = null;
+        turns = null;
         trial = null;
         trialOver = false;
         stage = Stage.READING;
@@ -273,6 +332,14 @@ public final class RunningQuery implements Cancellation {
 
     /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. The watchdog calls it often. */
     synchronized void enforce() {
+        if (turns != null
+                && stage == Stage.LOOKUP
+                && !turns.gate.equals(place)
+                && nanosAtWork() > LONGEST_LOOKUP_NANOS) {
+            turns.gate.overdraw(tenant);
+            Objects.requireNonNull(place).leave(tenant);
+            place = turns.gate;
+        }
         if (trial != null && trial.isUp().getAsBoolean()) {
             Gate longGate = trial.longGate();
             trial = null;

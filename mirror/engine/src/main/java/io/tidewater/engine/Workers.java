@@ -57,6 +57,13 @@ final class Workers implements AutoCloseable {
         return worker;
     }
 
+    Duration processorTime() {
+        return Optional.ofNullable(current)
+                .flatMap(WorkerProcess::handle)
+                .flatMap(process -> process.info().totalCpuDuration())
+                .orElse(Duration.ZERO);
+    }
+
     long usedBytes() {
         WorkerProcess worker = current;
         return worker == null ? 0 : worker.usedBytes();

@@ -62,6 +62,7 @@ public final class QueryNode implements Node {
         mirror = MirrorFollower.start(context, store, peerPort);
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         engine.startWorker();
+        engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
         users = new Users(

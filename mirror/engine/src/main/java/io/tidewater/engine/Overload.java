@@ -1,0 +1,45 @@
+package io.tidewater.engine;
+
+import java.time.Duration;
+
+/**
+ * Tells a burst at one {@link Gate} from an overload, and refuses the excess of an overload.
+ *
+ * <pre>
+ * coping     -waits are over the limit for 2 s, and the queue does not shrink-> overloaded
+ * overloaded -nobody has had to be refused for 2 s->                            coping
+ * </pre>
+ *
+ * Time here is the processor time that the node has used, for each core. So nobody is refused because the store is slow.
+ * The gate lets cheap queries pass costly ones, so those are the first to reach the limit.
+ */
+final class Overload {
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final Gate gate;
+    private final long limitNanos;
+    private boolean overloaded;
+    /** For how long the signs have been those of the other state. */
+    private long doubtNanos;
+
+    private int lengthAtDoubt;
+
+    Overload(Gate gate, Duration limit) {
+        this.gate = gate;
+        limitNanos = limit.toNanos();
+    }
+
+    /** Lets time pass, and returns how many queries it has refused. */
+    int advance(long nanos) {
+        boolean tooLong = gate.advance(nanos) > limitNanos;
+        if (doubtNanos == 0) {
+            lengthAtDoubt = gate.queueLength();
+        }
+        doubtNanos = tooLong == overloaded ? 0 : doubtNanos + nanos;
+        if (doubtNanos >= PATIENCE_NANOS) {
+            doubtNanos = 0;
+            overloaded = tooLong && gate.queueLength() >= lengthAtDoubt * 0.9;
+        }
+        return overloaded ? gate.refuseAfter(limitNanos) : 0;
+    }
+}
