@@ -13,7 +13,17 @@ The mirror had to learn who may read what, with two demands that pull apart: a r
 | A look at the catalog before each batch. | Covers roles too, but reads whole catalogs four times a second. |
 | **Looks are handed to the decoder in process. A notice only makes its commit wait for a look that sees it.** | Chosen. One source of truth, fenced by the metalog, and ahead of any backlog. One look covers every transaction before it, so a migration of many grants costs few. |
 
-What is left: a change of roles alone takes a poll, and nothing arrives while capture publishes nothing.
+A change of roles alone takes a poll. At first nothing arrived while capture published nothing. These ways to mend that were weighed, and only the last was built:
+
+| option | verdict |
+|---|---|
+| Let ticks through while capture waits for apply. | They queue behind the rows in the log, and a new copy has no position to give them. |
+| Put the record into heartbeats of the metalog. | Fenced for free. But capture's thread sends those, and it may be the one that waits. Each would have to repeat the record. |
+| **A look that is unpublished for 1.5 s is posted as an object.** | Chosen. Looks are numbered by the log's end, so a stale writer loses without fencing. Nodes list the objects only while `live` stands still. |
+
+A read of `applied` and a later statement of a `REPEATABLE READ` block went by whatever `live` the node had, which is old after a pause. Each now takes a round for `live` first, unless it is the owner's or the source has no roles.
+
+`NOLOGIN` could not simply lock a user out, since a user may be named after a group. So it counts only for a role that some look has found with `LOGIN`.
 
 Old positions have tables that the source has dropped, and `applied` would lose each swapped model for one round of apply. So a dropped table keeps its last entry. A `REVOKE` and a `DROP`
 between two looks would leave a rule that is too wide, so any DDL that can narrow access ends all such entries.

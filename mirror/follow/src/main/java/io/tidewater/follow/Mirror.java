@@ -29,6 +29,18 @@ public interface Mirror {
     }
 
     /**
+     * Returns once {@link #latest} of {@code live} is as new as a read of it would be now.
+     *
+     * @throws ReadException if that cannot be proven
+     */
+    default void catchUp(ReadOptions options) {
+        Read read = begin(Database.LIVE, options);
+        while (!read.confirm()) {
+            read = read.successor().orElseGet(() -> begin(Database.LIVE, options));
+        }
+    }
+
+    /**
      * The newest snapshot that this node has, at once and with no head check, or nothing while it starts. It is for
      * describing statements and for status, not for answers.
      */

@@ -84,7 +84,8 @@ final class Readers {
             throw switch (denial) {
                 case Rights.Denial.Unknown _ -> unknown("who may read " + name);
                 case Rights.Denial.NotGranted _ -> forbidden(name + ".");
-                case Rights.Denial.NoRole _ -> forbidden(name + ": the source has no role of the user's name.");
+                case Rights.Denial.NoRole _ ->
+                    forbidden(name + ": the source has no role of the user's name, or has locked it out.");
                 case Rights.Denial.OnlyInPart(String restriction) ->
                     forbidden("%s as files, to which %s cannot be applied. Query it instead."
                             .formatted(name, restriction));

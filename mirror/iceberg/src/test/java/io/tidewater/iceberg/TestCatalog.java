@@ -124,8 +124,10 @@ final class TestCatalog implements AutoCloseable {
                 store,
                 unusedBucket.readSigner(),
                 () -> state,
-                new NewestAccess(() -> Optional.of(new NewestAccess.Live(
-                        new NewestAccess.At(state.applied().position(), state.database()), true))),
+                new NewestAccess(
+                        () -> Optional.of(new NewestAccess.Live(
+                                new NewestAccess.At(state.applied().position(), state.database()), true)),
+                        Optional::empty),
                 visits,
                 new Rewrites(Runtime.getRuntime().maxMemory(), _ -> {}));
     }

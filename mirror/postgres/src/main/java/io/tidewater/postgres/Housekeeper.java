@@ -158,7 +158,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         }
     }
 
-    private interface Task {
+    interface Task {
         void run() throws InterruptedException;
     }
 
@@ -296,7 +296,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         lockWait = Optional.empty();
     }
 
-    private void background(String name, Task task) {
+    /** The task ends when this closes, and its failure makes {@link #check} throw. */
+    void background(String name, Task task) {
         threads.add(Thread.ofPlatform().daemon().name(name).start(() -> {
             try {
                 task.run();

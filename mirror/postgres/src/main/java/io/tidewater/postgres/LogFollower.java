@@ -7,7 +7,9 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
 import io.tidewater.base.Settings;
 import io.tidewater.capture.ResumeRequest;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.pgsql.codec.DateTimes;
+import io.tidewater.postgres.access.AccessCourier;
 import io.tidewater.postgres.access.AccessRecorder;
 import io.tidewater.postgres.audit.SourceAuditor;
 import io.tidewater.postgres.connection.DatabaseException;
@@ -198,7 +200,9 @@ final class LogFollower implements AutoCloseable {
      *
      * @param unindexed the tables whose rows the index lacks
      */
-    void begin(List<MirroredTable> unindexed) {
+    void begin(List<MirroredTable> unindexed, ObjectStore store) {
+        var courier = new AccessCourier(housekeeper.facts().access(), access, store, environment);
+        housekeeper.background("postgres-access", () -> courier.run(() -> publishedPosition));
         standbys.connect();
         receipts.connect();
         if (stage == Stage.REBUILDING) {
@@ -345,7 +349,7 @@ final class LogFollower implements AutoCloseable {
         if (hasPublished && changes.hasListed()) {
             auditor.beforeCommit(end);
         }
-        access.beforeCommit(receipts.link(), transaction);
+        access.beforeCommit(receipts.link(), transaction, position);
         if (savedRevision != catalog.revision()) {
             catalogKey = catalogs.stage(position, catalog.stored());
             savedRevision = catalog.revision();

@@ -365,7 +365,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     new MirrorWriter(sink, resumed.index(), resumed.omittedValues(), nextRowId),
                     this::openMirror);
             follower = current;
-            current.begin(unindexed);
+            current.begin(unindexed, store);
         }
         if (highest.value() > Math.max(publishedPosition, start.from() + start.positionShift())) {
             throw new ResumeRequest("another node has seen later positions than the store has");

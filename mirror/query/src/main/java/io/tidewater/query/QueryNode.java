@@ -14,6 +14,7 @@ import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.spread.PeerShares;
 import io.tidewater.follow.MirrorFollower;
+import io.tidewater.follow.ReadOptions;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.maintained.MaintainedQueries;
 import io.tidewater.maintained.Policy;
@@ -29,6 +30,7 @@ import io.tidewater.query.warm.WarmUp;
 import io.tidewater.scan.ReadException;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.NewestAccess;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.List;
@@ -99,12 +101,18 @@ public final class QueryNode implements Node {
     }
 
     /**
-     * The state that a read of {@code applied} sees now.
+     * The state that a read of {@code applied} sees now. Afterwards {@link #access} is as new as for a read of {@code live}.
      *
      * @throws StoreException if this node cannot prove that it is current
      */
     public MirrorState applied() {
         try {
+            // A node that does not follow the metalog serves the owner alone.
+            if (mirror.followsMetalog()
+                    && access().now().filter(SourceAccess::exists).isPresent()) {
+                mirror.catchUp(ReadOptions.DEFAULT);
+                users.makeUpForPause();
+            }
             return mirror.readApplied();
         } catch (ReadException e) {
             throw new StoreException(String.valueOf(e.getMessage()), e, false);

@@ -17,11 +17,13 @@ import java.util.stream.Collectors;
 /**
  * What one snapshot of PostgreSQL's catalog says of access. Reading it locks no table.
  *
+ * @param endOfLog just after the snapshot was taken
  * @param settings those that every role starts with in this database
  * @param relations without their policies
  */
 record AccessCatalog(
         VisibleTransactions visible,
+        long endOfLog,
         long rolesDigest,
         long objectsDigest,
         Map<Long, Role> roles,
@@ -43,10 +45,12 @@ record AccessCatalog(
             pg_proc WHERE oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')
               AND pronamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)')""";
 
+    private static final String HAS_EXPIRED = "rolvaliduntil < now() IS TRUE";
+
     private static final String ROLES_DIGEST = digestOf("""
-            SELECT (oid, rolname, rolsuper, rolbypassrls, rolinherit, rolcanlogin, rolconnlimit)::text FROM pg_roles
+            SELECT (oid, rolname, rolsuper, rolbypassrls, rolinherit, rolcanlogin, rolconnlimit, %s)::text FROM pg_roles
             UNION ALL SELECT m::text FROM pg_auth_members m UNION ALL SELECT s::text FROM pg_db_role_setting s
-            UNION ALL SELECT datdba::text FROM %s d""".formatted(THIS_DATABASE));
+            UNION ALL SELECT (datdba, datacl)::text FROM %s d""".formatted(HAS_EXPIRED, THIS_DATABASE));
 
     private static final String OBJECTS_DIGEST = digestOf("""
             SELECT (oid, nspname, nspowner, nspacl)::text FROM %s
@@ -66,13 +70,14 @@ record AccessCatalog(
             SELECT r.oid::bigint, json_build_object('oid', r.oid::bigint,
               'name', CASE WHEN @mirror@.is_convertible(rolname) THEN rolname::text ELSE 'pg_role_' || r.oid END,
               'superuser', rolsuper, 'bypasses_row_security', rolbypassrls, 'inherits', rolinherit, 'can_log_in', rolcanlogin,
+              'has_had_login', rolcanlogin, 'has_expired', %s, 'may_connect', has_database_privilege(r.oid, d.oid, 'CONNECT') IS TRUE,
               'connection_limit', rolconnlimit, 'settings', %s, 'memberships', ARRAY(
                 SELECT json_build_object('role', role, 'inherit', bool_or(inherit), 'set', bool_or(set)) FROM (
                   SELECT roleid::bigint, coalesce((to_json(m) ->> 'inherit_option')::boolean, rolinherit),
                     coalesce((to_json(m) ->> 'set_option')::boolean, true) FROM pg_auth_members m WHERE member = r.oid
                   UNION ALL SELECT 'pg_database_owner'::regrole::bigint, rolinherit OR current_setting('server_version_num')::int >= 160000, true
                   WHERE datdba = r.oid) granted(role, inherit, set) GROUP BY role ORDER BY role))
-            FROM pg_roles r, %s d""".formatted(SETTINGS_OF.formatted("r.oid"), THIS_DATABASE);
+            FROM pg_roles r, %s d""".formatted(HAS_EXPIRED, SETTINGS_OF.formatted("r.oid"), THIS_DATABASE);
 
     private static final String SETTINGS =
             "SELECT 0, json_build_object('values', %s) FROM %s d".formatted(SETTINGS_OF.formatted("0"), THIS_DATABASE);
@@ -106,6 +111,7 @@ record AccessCatalog(
         link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
         var catalog = new AccessCatalog(
                 VisibleTransactions.of(link),
+                link.number("SELECT pg_current_wal_insert_lsn() - '0/0'"),
                 rolesDigest(link),
                 objectsDigest(link),
                 byOid(link, ROLES, Role.class),

@@ -1,9 +1,11 @@
 package io.tidewater.postgres.access;
 
+import com.google.common.collect.Maps;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.Notice;
+import io.tidewater.table.access.AccessBulletins;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.SourceAccess.Kind;
 import io.tidewater.table.schema.Attributes;
@@ -25,6 +27,9 @@ public final class AccessRecorder {
     /** The topic, within the record, of when each such entry's object was found gone, in seconds since 1970. */
     private static final String DROPPED = "dropped";
 
+    /** The first commit that carries a look. */
+    private record Carrier(long look, long position) {}
+
     private final AccessWatch watch;
     private final MirrorCatalog catalog;
     private final Environment environment;
@@ -32,6 +37,7 @@ public final class AccessRecorder {
     private final String identity;
     private @Nullable Attributes recorded;
     private long revision = -1;
+    private volatile Carrier carrier;
 
     /** @param newHistory names the database's history, unless its oids are known to mean what they have meant so far */
     public AccessRecorder(
@@ -48,13 +54,34 @@ public final class AccessRecorder {
                 .map(Long::toHexString)
                 .or(() -> catalog.database().topic(SourceAccess.TOPIC).get(SourceAccess.IDENTITY))
                 .orElse("first");
+        carrier = new Carrier(AccessBulletins.numberIn(catalog.database()), 0);
+    }
+
+    /** The entries of the look that the record in these attributes was made from. */
+    static Attributes lookIn(Attributes database) {
+        Map<String, String> record = database.topic(SourceAccess.TOPIC).values();
+        return Attributes.of(Maps.filterKeys(
+                record,
+                name -> !name.equals(SourceAccess.IDENTITY)
+                        && !name.startsWith(DROPPED + ".")
+                        && !record.containsKey(DROPPED + "." + name)));
+    }
+
+    String identity() {
+        return identity;
+    }
+
+    /** Any thread may ask. */
+    boolean isRecordedBy(long position, AccessWatch.Look look) {
+        Carrier last = carrier;
+        return last.look >= look.number() && last.position <= position;
     }
 
     @SuppressWarnings("ReferenceEquality") // A look's entries are one object.
-    public void beforeCommit(SourceConnection link, int transaction) {
+    public void beforeCommit(SourceConnection link, int transaction, long position) {
         Optional<Notice.Access> ddl = watch.takeAnnounced();
-        Attributes entries =
-                (ddl.isPresent() ? watch.seeing(link, Optional.of(transaction)) : watch.newest(link)).entries();
+        AccessWatch.Look look = ddl.isPresent() ? watch.seeing(link, Optional.of(transaction)) : watch.newest(link);
+        Attributes entries = look.entries();
         boolean narrowed = ddl.isPresent() && ddl.get().mayNarrow();
         if (revision != catalog.revision()) {
             watch.hurry(); // There may be a new table, view or function.
@@ -62,6 +89,12 @@ public final class AccessRecorder {
         if (entries != recorded || narrowed) {
             recorded = entries;
             catalog.learn(new Notice.Learned(SourceAccess.TOPIC, record(entries, !narrowed)));
+        }
+        if (look.number() != carrier.look) {
+            catalog.learn(new Notice.Learned(
+                    AccessBulletins.TOPIC,
+                    Attributes.of(Map.of(AccessBulletins.NUMBER, Long.toString(look.number())))));
+            carrier = new Carrier(look.number(), position);
         }
         revision = catalog.revision();
     }

@@ -10,8 +10,10 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.Notice;
+import io.tidewater.table.access.AccessBulletins;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.RelationAccess.Policy;
+import io.tidewater.table.access.Role;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.SourceAccess.Kind;
 import io.tidewater.table.schema.Attributes;
@@ -37,13 +39,16 @@ public final class AccessWatch {
 
     /**
      * @param entries those of the {@link SourceAccess} that the catalog gives
+     * @param number rises whenever the entries change. It follows the log's end, so it also orders the looks of two captures.
      * @param isPrinted false if a lock has kept some policy from being printed anew
      */
-    record Look(AccessCatalog catalog, Attributes entries, boolean isPrinted) {}
+    record Look(AccessCatalog catalog, Attributes entries, long number, boolean isPrinted) {}
 
     private final Environment environment;
     private final AtomicReference<Notice.@Nullable Access> announced = new AtomicReference<>();
     private SourceAccess known;
+    private Attributes numbered;
+    private long number;
     private long objectsDueNanos;
     private volatile boolean hurried;
     private volatile @Nullable Look newest;
@@ -52,6 +57,8 @@ public final class AccessWatch {
     public AccessWatch(Attributes published, Environment environment) {
         this.environment = environment;
         known = SourceAccess.of(published);
+        numbered = AccessRecorder.lookIn(published);
+        number = AccessBulletins.numberIn(published);
         objectsDueNanos = environment.nanoTime();
     }
 
@@ -75,6 +82,18 @@ public final class AccessWatch {
     /** What has been announced since the last call. */
     Optional<Notice.Access> takeAnnounced() {
         return Optional.ofNullable(announced.getAndSet(null));
+    }
+
+    /** Gives the next look a higher number than this, unless the published one has that. */
+    synchronized void outrank(long other) {
+        if (other > number) {
+            number = other;
+            numbered = Attributes.NONE;
+        }
+    }
+
+    Optional<Look> last() {
+        return Optional.ofNullable(newest);
     }
 
     /** Has the next poll check the objects too. */
@@ -122,15 +141,20 @@ public final class AccessWatch {
         catalog.policies().forEach((oid, row) -> byTable.put(row.relation(), policies.get(oid)));
         Map<String, String> entries = new HashMap<>();
         entries.put(SourceAccess.SETTINGS, Json.text(catalog.settings()));
-        catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(role)));
+        catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(whole(role))));
         catalog.schemas().forEach((oid, schema) -> entries.put(Kind.SCHEMA.entry(oid), Json.text(schema)));
         catalog.functions().forEach((oid, function) -> entries.put(Kind.FUNCTION.entry(oid), Json.text(function)));
         catalog.relations()
                 .forEach((oid, relation) ->
                         entries.put(Kind.RELATION.entry(oid), Json.text(whole(oid, relation, byTable.get(oid)))));
+        if (!entries.equals(numbered.values())) {
+            numbered = Attributes.of(entries);
+            number = Math.max(number + 1, catalog.endOfLog());
+        }
         var look = new Look(
                 catalog,
-                Attributes.of(entries),
+                numbered,
+                number,
                 catalog.policies().entrySet().stream()
                         .allMatch(row -> isCurrent(policies.get(row.getKey()), row.getValue())));
         known = known.updated(Attributes.NONE.withTopic(SourceAccess.TOPIC, look.entries));
@@ -164,6 +188,16 @@ public final class AccessWatch {
                     AccessCatalog.PolicyRow row = requireNonNull(rows.get(found.getKey()));
                     policies.put(found.getKey(), policy(row, version(row), Optional.of(found.getValue())));
                 });
+    }
+
+    /** A rename keeps a role's oid, and a dump its name. */
+    private Role whole(Role read) {
+        return known.role(read.name())
+                        .or(() -> known.role(read.oid()))
+                        .filter(former -> former.role().hasHadLogin())
+                        .isPresent()
+                ? read.withFormerLogin()
+                : read;
     }
 
     private RelationAccess whole(long oid, RelationAccess read, List<Policy> policies) {

@@ -72,6 +72,7 @@ final class QueryRunner implements AutoCloseable {
         description = new DescriptionGate(shared.context(), reads);
         description.awaitFirstSnapshot();
         reads.latest().ifPresent(this::follow);
+        rights.checkLogin();
         activity = shared.activity().sessions().register(client, environment.now(), rights.connectionLimit());
     }
 
@@ -227,6 +228,9 @@ final class QueryRunner implements AutoCloseable {
         long workedBefore = running.workNanos();
         try {
             admitArrays(parameters);
+            if (!query.readsOnlyNodeState() && rights.dependOnSource()) {
+                reads.catchUpWithLive();
+            }
             T result = rights.patiently(
                     () -> query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard, query.isBrief()));
             if (!query.readsOnlyNodeState()) {

@@ -143,6 +143,19 @@ final class SessionReads {
         return outcome.get();
     }
 
+    /** Brings the node's {@code live}, whose privileges hold for every read, up to date, unless the next read does that itself. */
+    void catchUpWithLive() {
+        if (database == Database.LIVE && pinned == null) {
+            return;
+        }
+        try {
+            mirror.catchUp(new ReadOptions(
+                    Position.ZERO, null, client.settings().getBoolean(WHEN_CUT_OFF), this::checkWanted));
+        } catch (ReadException e) {
+            throw Failures.of(e);
+        }
+    }
+
     /** Starts the work of the current {@link #read} again on a new read, unless its position is fixed or it has moved enough. */
     void moveOn() {
         if (movesLeft > 0) {

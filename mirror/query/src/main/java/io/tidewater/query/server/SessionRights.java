@@ -81,6 +81,16 @@ final class SessionRights {
                                 read.get().position(), read.get().database()));
     }
 
+    /** Whether a change at the source can narrow them. */
+    boolean dependOnSource() {
+        return (!grants.get().owner() || !client.settings().role().equals(SessionSettings.NO_ROLE))
+                && users.access().now().filter(SourceAccess::exists).isPresent();
+    }
+
+    void checkLogin() {
+        access(Optional.empty()).ifPresent(access -> checkLogin(grants.get(), access));
+    }
+
     /** What the source gives this user's sessions: a role, time-outs, and the application's own settings, which policies may read. */
     Map<String, String> startingSettings(SourceAccess access) {
         Map<String, String> starting = new HashMap<>();
@@ -165,7 +175,21 @@ final class SessionRights {
         var _ = patiently(() -> at(Optional.empty(), role));
     }
 
+    private void checkLogin(Grants granted, SourceAccess access) {
+        if (granted.asSource()
+                && access.role(client.user())
+                        .filter(own -> own.role().isLockedOut())
+                        .isPresent()) {
+            throw new PgException(
+                            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                            "role \"%s\" is not permitted to log in".formatted(client.user()))
+                    .withHint(
+                            "At the source it needs LOGIN, CONNECT on the database, and a VALID UNTIL that has not passed.");
+        }
+    }
+
     private Rights rights(Grants granted, SourceAccess access, String role) {
+        checkLogin(granted, access);
         Rights own = Rights.of(client.user(), granted, access);
         if (role.equals(SessionSettings.NO_ROLE) || role.equals(client.user())) {
             return own;

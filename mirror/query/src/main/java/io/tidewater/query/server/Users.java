@@ -1,8 +1,10 @@
 package io.tidewater.query.server;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Position;
 import io.tidewater.base.Settings;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
@@ -10,10 +12,12 @@ import io.tidewater.objects.StoreException;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.NewestAccess;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.User;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +43,13 @@ public final class Users {
     /** In case it has just come back. */
     private static final Duration LEAST_WAIT = Duration.ofSeconds(2);
 
+    /** Looks are a second apart, so a longer gap means that the node was paused or the store is slow. */
+    private static final Duration GAP = Duration.ofSeconds(3);
+
+    /** @param live the node's position when it asked */
+    private record Answer(long askedNanos, Optional<Position> live) {}
+
+    private final Mirror mirror;
     private final ScramVerifier owner;
     private final AccessStore store;
     private final Environment environment;
@@ -48,6 +59,10 @@ public final class Users {
     private final NewestAccess access;
     private final AtomicLong looks = new AtomicLong();
     private volatile boolean everRead;
+    private volatile Answer answer;
+
+    /** The one extra look that clients share until the store next answers. */
+    private volatile Supplier<Boolean> extraLook = newExtraLook();
 
     public Users(String ownerPassword, AccessStore store, Mirror mirror, Environment environment, Duration timeout) {
         this.standstill = new Standstill(mirror, environment);
@@ -56,9 +71,13 @@ public final class Users {
         this.trustedUntilNanos = new AtomicLong(environment.nanoTime());
         this.owner = ScramVerifier.forPassword(ownerPassword);
         this.store = store;
-        access = new NewestAccess(() -> mirror.latest(Database.LIVE)
-                .map(live -> new NewestAccess.Live(
-                        new NewestAccess.At(live.position(), live.database()), mirror.followsMetalog())));
+        this.mirror = mirror;
+        answer = new Answer(environment.nanoTime(), Optional.empty());
+        access = new NewestAccess(
+                () -> mirror.latest(Database.LIVE)
+                        .map(live -> new NewestAccess.Live(
+                                new NewestAccess.At(live.position(), live.database()), mirror.followsMetalog())),
+                store.bulletins()::current);
     }
 
     /** What the source says of who may read what. */
@@ -77,7 +96,13 @@ public final class Users {
         long asked = environment.nanoTime();
         long until = asked + timeout.toNanos();
         try {
+            var now = new Answer(asked, mirror.latest(Database.LIVE).map(Snapshot::position));
             store.refresh();
+            if (mayHaveBulletin(now)) {
+                store.bulletins().refresh();
+            }
+            answer = now;
+            extraLook = newExtraLook();
             everRead = true;
             standstill.noteAnswer(asked);
             trustUntil(until);
@@ -90,6 +115,31 @@ public final class Users {
             LOG.warn("The stored users are unreadable: {}", e.getMessage());
         }
         looks.incrementAndGet();
+    }
+
+    /** While {@code live} moves, its commits bring the source's privileges. */
+    private boolean mayHaveBulletin(Answer now) {
+        Answer last = answer;
+        return access.now().map(SourceAccess::exists).orElse(true)
+                && (isOld(last) || last.live.isEmpty() || last.live.equals(now.live));
+    }
+
+    private boolean isOld(Answer last) {
+        return environment.nanoTime() - last.askedNanos > GAP.toNanos();
+    }
+
+    /** Waits for a look if the regular ones have been missed. If the store is away, only the first clients wait. */
+    public void makeUpForPause() {
+        if (isOld(answer)) {
+            var _ = extraLook.get();
+        }
+    }
+
+    private Supplier<Boolean> newExtraLook() {
+        return Suppliers.memoize(() -> {
+            refreshUnlessAway();
+            return true;
+        });
     }
 
     /** Looks for changes on behalf of a client. */
@@ -146,6 +196,8 @@ public final class Users {
     private AccessList trusted() {
         if (hasLapsed()) {
             refreshUnlessAway();
+        } else {
+            makeUpForPause();
         }
         return requireTrusted();
     }

@@ -27,7 +27,8 @@ public final class Denials {
                 denied(what + ": "
                                 + restriction
                                         .map("it is under %s, and "::formatted)
-                                        .orElse("") + "the source has no role of this user's name")
+                                        .orElse("")
+                                + "the source has no role of this user's name, or has locked it out")
                         .withHint("Create that role, or grant it with `tidewater user grant --unrestricted`.");
             case Denial.OnlyInPart(String restriction) ->
                 denied("%s: %s cannot be applied to a change feed".formatted(what, restriction));

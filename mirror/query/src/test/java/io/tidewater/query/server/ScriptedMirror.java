@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 final class ScriptedMirror implements Mirror {
     final AtomicInteger scansPlanned = new AtomicInteger();
     volatile Runnable beforeRead = () -> {};
+    volatile Runnable beforeReadOfLive = () -> {};
     volatile BooleanSupplier confirmation = () -> true;
     volatile boolean cutOff;
     /** It has no snapshot at hand until a read has waited for one. */
@@ -74,6 +75,9 @@ final class ScriptedMirror implements Mirror {
     @Override
     public Read begin(Database database, ReadOptions options) {
         beforeRead.run();
+        if (database == Database.LIVE) {
+            beforeReadOfLive.run();
+        }
         if (cutOff && !options.whenCutOff()) {
             throw new ReadException(ReadException.Reason.UNAVAILABLE, "the store cannot be reached");
         }

@@ -25,11 +25,18 @@ public final class AccessStore {
 
     private final ObjectStore store;
     private final Environment environment;
+    private final AccessBulletins bulletins;
     private volatile Revision newest = new Revision(FORMAT, 0, new UUID(0, 0), AccessList.EMPTY);
 
     public AccessStore(ObjectStore store, Environment environment) {
         this.store = store;
         this.environment = environment;
+        bulletins = new AccessBulletins(store, environment);
+    }
+
+    /** Those in the same store. */
+    public AccessBulletins bulletins() {
+        return bulletins;
     }
 
     /** The list as last read: empty, and so admitting no one, until {@link #refresh} has succeeded. */

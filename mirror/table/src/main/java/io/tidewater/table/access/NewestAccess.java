@@ -4,9 +4,11 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.tidewater.base.Position;
+import io.tidewater.table.access.AccessBulletins.Bulletin;
 import io.tidewater.table.schema.Attributes;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives every read on a node the newest {@link SourceAccess} that the node knows, so that no old position undoes a
@@ -20,15 +22,20 @@ public final class NewestAccess {
     public record Live(At at, boolean isFollowed) {}
 
     private final Supplier<Optional<Live>> live;
+    private final Supplier<Optional<Bulletin>> bulletin;
 
     /** Snapshots share one set of attributes for as long as it holds, so identity will do. */
     private final LoadingCache<Attributes, SourceAccess> records =
             CacheBuilder.newBuilder().weakKeys().maximumSize(8).build(CacheLoader.from(this::parse));
 
+    private record Amended(Attributes database, Bulletin bulletin, SourceAccess access) {}
+
+    private volatile @Nullable Amended amended;
     private SourceAccess last = SourceAccess.NONE;
 
     /** @param live the newest state of {@code live} that the node has confirmed; empty while it starts */
-    public NewestAccess(Supplier<Optional<Live>> live) {
+    public NewestAccess(Supplier<Optional<Live>> live, Supplier<Optional<Bulletin>> bulletin) {
+        this.bulletin = bulletin;
         this.live = live;
     }
 
@@ -38,13 +45,32 @@ public final class NewestAccess {
         At newest = known.map(Live::at)
                 .filter(at -> at.position().isAfter(read.position()))
                 .orElse(read);
-        SourceAccess access = records.getUnchecked(newest.database());
+        SourceAccess access = record(newest.database());
         return known.filter(it -> it.isFollowed() || !access.exists()).map(_ -> access.about(read.database()));
     }
 
     /** For what reads no table. */
     public Optional<SourceAccess> now() {
-        return live.get().map(known -> records.getUnchecked(known.at().database()));
+        return live.get().map(known -> record(known.at().database()));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
+    private SourceAccess record(Attributes database) {
+        Bulletin posted = bulletin.get().orElse(null);
+        if (posted == null) {
+            return records.getUnchecked(database);
+        }
+        Amended known = amended;
+        if (known == null || known.database != database || known.bulletin != posted) {
+            known = new Amended(
+                    database,
+                    posted,
+                    posted.supersedes(database)
+                            ? parse(database.withTopic(SourceAccess.TOPIC, posted.entries()))
+                            : records.getUnchecked(database));
+            amended = known;
+        }
+        return known.access;
     }
 
     private synchronized SourceAccess parse(Attributes database) {

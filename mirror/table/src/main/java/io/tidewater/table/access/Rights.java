@@ -58,9 +58,14 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         record OnlyInPart(String restriction) implements Denial {}
     }
 
-    /** Those of a user who has just connected, and has not taken another role. */
+    /** Those of a user who has just connected, and has not taken another role. A role that is locked out counts as none. */
     public static Rights of(String user, Grants grants, SourceAccess access) {
-        return new Rights(grants, access, grants.owner() ? Optional.empty() : access.role(user));
+        return new Rights(
+                grants,
+                access,
+                grants.owner()
+                        ? Optional.empty()
+                        : access.role(user).filter(own -> !own.role().isLockedOut()));
     }
 
     /** The same for all users who differ only in their grants here, since those change no plan. */

@@ -6,6 +6,9 @@ import java.util.Map;
 /**
  * A role of the source.
  *
+ * @param hasHadLogin whether any look has found it with {@code LOGIN}
+ * @param hasExpired whether its {@code VALID UNTIL} has passed
+ * @param mayConnect whether it has {@code CONNECT} on the mirrored database
  * @param connectionLimit -1 for none
  * @param settings what {@code ALTER ROLE … SET} has given it in the mirrored database, by lower-case name
  * @param memberships the direct ones, with that of the database's owner in {@code pg_database_owner}
@@ -17,6 +20,9 @@ public record Role(
         boolean bypassesRowSecurity,
         boolean inherits,
         boolean canLogIn,
+        boolean hasHadLogin,
+        boolean hasExpired,
+        boolean mayConnect,
         int connectionLimit,
         Map<String, String> settings,
         List<Membership> memberships) {
@@ -25,4 +31,25 @@ public record Role(
      * @param set whether the member may {@code SET ROLE} to it
      */
     public record Membership(long role, boolean inherit, boolean set) {}
+
+    /** Whether the source has shut it out. A group, which never could log in, is shut out only by expiring. */
+    public boolean isLockedOut() {
+        return hasExpired || (hasHadLogin && !(canLogIn && mayConnect));
+    }
+
+    public Role withFormerLogin() {
+        return new Role(
+                oid,
+                name,
+                superuser,
+                bypassesRowSecurity,
+                inherits,
+                canLogIn,
+                true,
+                hasExpired,
+                mayConnect,
+                connectionLimit,
+                settings,
+                memberships);
+    }
 }

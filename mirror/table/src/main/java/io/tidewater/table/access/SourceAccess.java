@@ -107,8 +107,12 @@ public final class SourceAccess {
 
     /** What it says of a snapshot with these attributes. It knows no relation of one from before the source was restored. */
     public SourceAccess about(Attributes snapshot) {
-        Optional<String> identity = snapshot.get(TOPIC + "." + IDENTITY);
+        Optional<String> identity = identityIn(snapshot);
         return identity.isEmpty() || identity.equals(entries.get(IDENTITY)) ? this : rolesAlone.get();
+    }
+
+    static Optional<String> identityIn(Attributes database) {
+        return database.get(TOPIC + "." + IDENTITY);
     }
 
     /** The settings that a session of the role starts with, over the server's. */

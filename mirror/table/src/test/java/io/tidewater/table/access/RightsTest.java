@@ -48,7 +48,7 @@ class RightsTest {
         var secured = new At(new Position(2), database(OID, true));
 
         for (List<At> liveAndRead : List.of(List.of(secured, open), List.of(open, secured))) {
-            var newest = new NewestAccess(() -> Optional.of(new Live(liveAndRead.getFirst(), true)));
+            var newest = new NewestAccess(() -> Optional.of(new Live(liveAndRead.getFirst(), true)), Optional::empty);
             assertThat(denial(ALL, newest.forRead(liveAndRead.getLast()).orElseThrow(), ORDINARY))
                     .contains(new Denial.NoRole(Optional.of("row security")));
         }
@@ -58,8 +58,9 @@ class RightsTest {
     void aNodeThatDoesNotFollowTheMetalogHasNoRecordToGoBy() {
         var read = new At(new Position(1), database(OID, false));
 
-        assertThat(new NewestAccess(Optional::empty).forRead(read)).isEmpty();
-        assertThat(new NewestAccess(() -> Optional.of(new Live(read, false))).forRead(read))
+        assertThat(new NewestAccess(Optional::empty, Optional::empty).forRead(read))
+                .isEmpty();
+        assertThat(new NewestAccess(() -> Optional.of(new Live(read, false)), Optional::empty).forRead(read))
                 .isEmpty();
     }
 

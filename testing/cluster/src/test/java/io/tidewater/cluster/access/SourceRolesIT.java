@@ -3,6 +3,7 @@ package io.tidewater.cluster.access;
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
@@ -58,7 +59,7 @@ class SourceRolesIT {
                 CREATE TABLE staff (id int PRIMARY KEY, name text, pay int); INSERT INTO staff VALUES (1, 'a', 100);
                 CREATE TABLE plain (id int PRIMARY KEY); INSERT INTO plain VALUES (1);
                 CREATE ROLE t0; CREATE ROLE t2""");
-        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"), "source.max_pending_rows=50000");
         cluster.awaitPostgres();
     }
 
@@ -248,6 +249,68 @@ class SourceRolesIT {
             assertThat(outcome(taker, "RESET ROLE")).isEqualTo("done");
         } finally {
             cluster.run("resume apply").succeeded();
+        }
+    }
+
+    @Test
+    void changesOfPrivilegesArriveWhileCaptureWaitsForApply() throws SQLException {
+        change("CREATE ROLE waiter LOGIN; CREATE TABLE flood (id int PRIMARY KEY); GRANT SELECT ON plain TO waiter");
+        try (Connection mirror = new User("waiter", "--as-source").connect("live")) {
+            cluster.run("pause apply").succeeded();
+            try {
+                update(admin, "INSERT INTO flood SELECT generate_series(1, 60000)");
+                cluster.awaitStatus(status -> status.toString().contains("source.max_pending_rows"));
+
+                update(admin, "REVOKE SELECT ON plain FROM waiter");
+                Eventually.until(
+                        "it is closed", () -> outcome(mirror, "TABLE plain").equals(DENIED));
+                update(admin, "GRANT SELECT ON plain TO waiter");
+                Eventually.until(
+                        "it is open again", () -> outcome(mirror, "TABLE plain").equals("[1]"));
+            } finally {
+                cluster.run("resume apply").succeeded();
+            }
+            update(mirror, "SET tidewater.min_position = " + commit(List.of("REVOKE SELECT ON plain FROM waiter")));
+            assertThat(outcome(mirror, "TABLE plain"))
+                    .as("a later commit's rule")
+                    .isEqualTo(DENIED);
+        }
+    }
+
+    @Test
+    void aRoleThatTheSourceLocksOutIsLockedOutHereButAGroupIsNot() throws SQLException {
+        change(
+                "CREATE ROLE shut LOGIN; CREATE ROLE named LOGIN; CREATE ROLE crowd; GRANT SELECT ON plain TO shut, crowd");
+        var user = new User("shut", "--as-source");
+        try (Connection open = user.connect("live");
+                Connection granted = new User("named", "plain", "tickets").connect("live");
+                Connection group = new User("crowd", "--as-source").connect("live")) {
+            for (List<String> lockAndUnlock : List.of(
+                    List.of("ALTER ROLE shut NOLOGIN", "ALTER ROLE shut LOGIN"),
+                    List.of("ALTER ROLE shut VALID UNTIL '2001-01-01'", "ALTER ROLE shut VALID UNTIL 'infinity'"),
+                    List.of(
+                            "REVOKE CONNECT ON DATABASE postgres FROM PUBLIC",
+                            "GRANT CONNECT ON DATABASE postgres TO PUBLIC"))) {
+                String lock = lockAndUnlock.getFirst();
+                String unlock = lockAndUnlock.getLast();
+                try {
+                    update(
+                            group,
+                            "SET tidewater.min_position = " + commit(List.of(lock, lock.replace("shut", "named"))));
+                    assertThat(outcome(group, "TABLE plain")).as(lock).isEqualTo("[1]");
+                    assertThat(outcome(open, "TABLE plain")).as(lock).isEqualTo("28000");
+                    assertThatThrownBy(() -> user.connect("live").close())
+                            .hasMessageContaining("not permitted to log in");
+                    assertThat(outcome(granted, "TABLE tickets")).as(lock).isEqualTo(DENIED);
+                    assertThat(outcome(granted, "TABLE plain")).as(lock).isEqualTo("[1]");
+                } finally {
+                    update(
+                            group,
+                            "SET tidewater.min_position = " + commit(List.of(unlock, unlock.replace("shut", "named"))));
+                }
+                assertThat(outcome(group, "TABLE plain")).as(unlock).isEqualTo("[1]");
+                assertThat(outcome(open, "TABLE plain")).as(unlock).isEqualTo("[1]");
+            }
         }
     }
 
