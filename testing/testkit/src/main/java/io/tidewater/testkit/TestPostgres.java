@@ -82,6 +82,17 @@ public final class TestPostgres implements AutoCloseable {
         return port;
     }
 
+    /** The running server's first process, of which all its others are children. */
+    public ProcessHandle process() {
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readAllLines(Path.of(data(), "postmaster.pid"))
+                            .getFirst()))
+                    .orElseThrow();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** A libpq URL. */
     public String url(String database) {
         return "postgresql://%s@127.0.0.1:%d/%s".formatted(USER, port, database);

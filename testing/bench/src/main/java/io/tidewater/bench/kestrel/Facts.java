@@ -1,5 +1,6 @@
 package io.tidewater.bench.kestrel;
 
+import io.tidewater.bench.Zipf;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -46,9 +47,9 @@ public final class Facts {
     private static final List<String> DESCRIPTIONS = IntStream.range(0, SKUS)
             .mapToObj(sku -> "%s, %s, lot %d".formatted(PACKINGS.get(sku % PACKINGS.size()), category(sku), sku % 997))
             .toList();
-    private static final Zipf CUSTOMER_RANKS = new Zipf(CUSTOMERS);
-    private static final Zipf DEPOT_RANKS = new Zipf(DEPOTS);
-    private static final Zipf SKU_RANKS = new Zipf(SKUS);
+    private static final Zipf CUSTOMER_RANKS = new Zipf(CUSTOMERS, 1.1);
+    private static final Zipf DEPOT_RANKS = new Zipf(DEPOTS, 1.1);
+    private static final Zipf SKU_RANKS = new Zipf(SKUS, 1.1);
 
     private enum Draw {
         CUSTOMER,

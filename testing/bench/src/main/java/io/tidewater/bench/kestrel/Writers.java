@@ -4,6 +4,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.bench.Cluster;
 import io.tidewater.bench.Sql;
 import io.tidewater.bench.Threads;
+import io.tidewater.bench.Zipf;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class Writers {
         this.workload = workload;
         this.facts = facts;
         this.population = population;
-        otherTables = new Zipf(workload.otherTables());
+        otherTables = new Zipf(workload.otherTables(), 1.1);
         statements = new Writer.Statements(cluster.hasBuiltInSource());
         ledger = new Ledger(start, workload.rate(), clock);
         dispatcher = new Dispatcher(ledger);

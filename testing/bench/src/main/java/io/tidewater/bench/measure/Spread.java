@@ -5,7 +5,7 @@ import org.HdrHistogram.Histogram;
 
 /** Waits, in milliseconds. */
 public record Spread(double p50, double p99, double max) {
-    static Spread ofMicros(LongStream waits) {
+    public static Spread ofMicros(LongStream waits) {
         var histogram = new Histogram(3);
         waits.forEachOrdered(wait -> histogram.recordValue(Math.max(0, wait)));
         return new Spread(

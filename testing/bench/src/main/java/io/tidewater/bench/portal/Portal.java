@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A folder that describes a company's dashboards: its tables, policies, data, writers and queries. See docs/benchmark.md. */
 public record Portal(Path folder) {
@@ -29,6 +30,22 @@ public record Portal(Path folder) {
 
     public Path replicaIndexes() {
         return folder.resolve("replica-indexes.sql");
+    }
+
+    /** For psql: one transaction that writes {@code :rows} rows, and blocks no writer. */
+    public Path giant() {
+        return folder.resolve("giant.sql");
+    }
+
+    /** Scripts for pgbench, each named {@code NAME@WEIGHT.sql}. */
+    public List<Path> writers() {
+        try (Stream<Path> files = Files.list(folder.resolve("writes"))) {
+            return files.filter(file -> file.toString().endsWith(".sql"))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UserError("Cannot list " + folder.resolve("writes"), e);
+        }
     }
 
     public List<Template> templates() {

@@ -1,19 +1,19 @@
-package io.tidewater.bench.kestrel;
+package io.tidewater.bench;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Ranks from 0 that follow Zipf's law with exponent 1.1. */
-final class Zipf {
+/** Ranks from 0 that follow Zipf's law. */
+public final class Zipf {
     private static final int GUIDE_BITS = 16;
 
     private final double[] cumulative;
     /** The least rank for each value of the first bits, which leaves little to search. */
     private final int[] guide;
 
-    Zipf(int count) {
+    public Zipf(int count, double exponent) {
         cumulative = IntStream.rangeClosed(1, count)
-                .mapToDouble(rank -> Math.pow(rank, -1.1))
+                .mapToDouble(rank -> Math.pow(rank, -exponent))
                 .toArray();
         Arrays.parallelPrefix(cumulative, Double::sum);
         guide = IntStream.rangeClosed(0, 1 << GUIDE_BITS)
@@ -21,7 +21,7 @@ final class Zipf {
                 .toArray();
     }
 
-    int rank(long randomBits) {
+    public int rank(long randomBits) {
         int top = (int) (randomBits >>> -GUIDE_BITS);
         return search(randomBits, guide[top], guide[top + 1]);
     }

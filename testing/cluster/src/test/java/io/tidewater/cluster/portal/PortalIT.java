@@ -1,0 +1,76 @@
+package io.tidewater.cluster.portal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.bench.portal.Pools;
+import io.tidewater.bench.portal.Portal;
+import io.tidewater.bench.portal.Template;
+import io.tidewater.bench.portal.Visit;
+import io.tidewater.bench.portal.Visitors;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every template of Kestrel's portal, on a small copy of its data. */
+class PortalIT {
+    private static final int TENANTS = 100;
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final List<Template> TEMPLATES = Portal.kestrel().templates();
+
+    @TempDir
+    static Path dir;
+
+    private static Primary primary;
+    private static Mirror mirror;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        primary = new Primary(Portal.kestrel(), new Primary.Size(0.05, TENANTS), List.of("jit = off"));
+        primary.load(Portal.kestrel().replicaIndexes());
+        mirror = new Mirror(dir, primary, List.of("apply.interval=1s"));
+    }
+
+    @AfterAll
+    static void down() throws IOException {
+        try (Primary _ = primary) {
+            mirror.close();
+        }
+    }
+
+    @Test
+    void everyTemplateGetsPostgresAnswerUnderRowSecurity() throws SQLException {
+        mirror.cluster().awaitPostgres();
+        var checks = new Checks();
+        checks.compare(
+                Checks.tour(TEMPLATES, TENANTS, new Random(1)), mirror.address(), Address.of(primary.postgres()));
+        assertThat(checks.faults()).isEmpty();
+        assertThat(checks.counts().get(Checks.Verdict.RIGHT)).isGreaterThan(TEMPLATES.size());
+    }
+
+    @Test
+    void answersUnderWritesAreRightAtTheirPositions() throws IOException, SQLException {
+        var checks = new Checks();
+        var visitors = new Visitors(TEMPLATES, Visitors.Audience.everyone(TENANTS), 1);
+        try (var replay = new Replay(primary)) {
+            mirror.cluster().awaitPostgres();
+            try (Pools pools = mirror.address().connect(8, 2, PATIENCE);
+                    var _ = primary.write(30)) {
+                for (int kept = 0; kept < 100; ) {
+                    Visit visit = visitors.visit(pools, 100, Duration.ofSeconds(1));
+                    replay.keep(visit);
+                    kept += visit.answersAtOnePosition().size();
+                }
+            }
+            replay.check(checks);
+        }
+        assertThat(checks.faults()).isEmpty();
+        assertThat(checks.counts().get(Checks.Verdict.RIGHT)).isGreaterThan(30);
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidewater.cluster.portal;
+
+import io.tidewater.bench.measure.Spread;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The figures of one stretch at one rate.
+ *
+ * @param cpuMsPerQuery all of the server's CPU, following the writes included, for each answered query
+ * @param lagSeconds the longest that one of a few commits took to show
+ * @param largest tenants 1 to 100, who are among {@code tenants} too
+ */
+record Step(
+        String name,
+        int qps,
+        boolean collapsed,
+        Map<String, Long> failed,
+        double cpuMsPerQuery,
+        double serverCoresBusy,
+        double otherNodesCoresBusy,
+        long commitsPerSecond,
+        double lagSeconds,
+        Spread tenants,
+        Spread largest,
+        Spread novel,
+        Spread analysts,
+        List<String> costliest) {
+
+    String describe() {
+        return """
+                %s, %,d queries/s%s: %.2f ms of CPU each, %.1f cores and %.1f in other nodes, %,d commits/s, lag %.1f s, failed %s
+                  tenants   %s
+                  largest   %s
+                  novel     %s
+                  analysts  %s
+                  costliest %s""".formatted(
+                        name,
+                        qps,
+                        collapsed ? " (collapsed)" : "",
+                        cpuMsPerQuery,
+                        serverCoresBusy,
+                        otherNodesCoresBusy,
+                        commitsPerSecond,
+                        lagSeconds,
+                        failed,
+                        tenants,
+                        largest,
+                        novel,
+                        analysts,
+                        String.join(", ", costliest));
+    }
+}
