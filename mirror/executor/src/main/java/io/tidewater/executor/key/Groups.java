@@ -1,0 +1,41 @@
+package io.tidewater.executor.key;
+
+import io.tidewater.base.Work;
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import java.util.List;
+/**
+ * Rows whose keys are not distinct. The groups are numbered in the order of their first rows.
+ *
+ * @param ofRows the group of each row
+ */
+@SuppressWarnings("ArrayRecordComponent") // For speed.
+public record Groups(int[] ofRows, int[] firstRows) {
+    public static Groups of(List<Vector> keys, int size) {
+        if (size <= 1 || keys.isEmpty()) {
+            return new Groups(new int[size], new int[Math.min(size, 1)]);
+        }
+        KeyCodes all = KeyCodes.of(keys.getFirst());
+        for (int i = 1; i < keys.size(); i++) {
+            Work.step(size);
+            all = all.and(KeyCodes.of(keys.get(i)));
+        }
+        int[] groups = all.codes();
+        int[] numbers = new int[all.bound()];
+        int[] firstRows = new int[Math.min(size, all.bound())];
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            int code = groups[row];
+            if (numbers[code] == 0) {
+                firstRows[count] = row;
+                numbers[code] = ++count;
+            }
+            groups[row] = numbers[code] - 1;
+        }
+        return new Groups(groups, Selections.first(firstRows, count));
+    }
+
+    public int count() {
+        return firstRows.length;
+    }
+}

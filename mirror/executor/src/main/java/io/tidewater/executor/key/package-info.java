@@ -1,0 +1,2 @@
+/** Grouping, matching and sorting rows by the vectors of their keys. */
+package io.tidewater.executor.key;
