@@ -4,6 +4,7 @@ import io.tidewater.base.Work;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.List;
+
 /**
  * Rows whose keys are not distinct. The groups are numbered in the order of their first rows.
  *

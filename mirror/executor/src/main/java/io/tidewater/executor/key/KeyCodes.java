@@ -4,6 +4,7 @@ import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Vector;
 import java.util.Objects;
+
 /**
  * A small number for each row, which two rows share only if their keys are not distinct.
  *
@@ -17,7 +18,8 @@ record KeyCodes(int[] codes, int bound) {
     static KeyCodes of(Vector key) {
         return switch (key) {
             case LongValues longs -> ofLongs(longs);
-            case ByteValues bytes when bytes.codes() != null && isDense(bytes.entryCount(), bytes.size() / 4) -> byEntries(bytes);
+            case ByteValues bytes
+            when bytes.codes() != null && isDense(bytes.entryCount(), bytes.size() / 4) -> byEntries(bytes);
             default -> byHashes(key);
         };
     }
@@ -81,7 +83,8 @@ record KeyCodes(int[] codes, int bound) {
 
     private static KeyCodes byEntries(ByteValues key) {
         int entries = key.entryCount();
-        KeyCodes ofEntries = byHashes(new ByteValues(key.representation(), entries, key.data(), key.offsets(), entries, null, null));
+        KeyCodes ofEntries =
+                byHashes(new ByteValues(key.representation(), entries, key.data(), key.offsets(), entries, null, null));
         int[] entryOfRow = Objects.requireNonNull(key.codes());
         int[] codes = new int[key.size()];
         for (int row = 0; row < codes.length; row++) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** For each probing row, the rows of another side that it may be joined to. Those of one row are a stretch of one list. */
 public final class Partners {
     /** A lower or upper bound for each probing row. */
@@ -54,7 +55,8 @@ public final class Partners {
             both.add(key.vector());
         }
         Groups groups = Groups.of(both, total);
-        return inGroups(Arrays.copyOfRange(groups.ofRows(), size, total), Arrays.copyOf(groups.ofRows(), size), groups.count());
+        return inGroups(
+                Arrays.copyOfRange(groups.ofRows(), size, total), Arrays.copyOf(groups.ofRows(), size), groups.count());
     }
 
     /** By the number of each row's group, in the order of the other side's rows. */
@@ -87,14 +89,17 @@ public final class Partners {
         for (int row = 0; row < size; row++) {
             if ((lower == null || !lower.values.isNull(row)) && (upper == null || !upper.values.isNull(row))) {
                 starts[row] = lower == null ? 0 : search(others, rows, 0, present, lower.values, row, !lower.inclusive);
-                ends[row] = upper == null ? present : search(others, rows, starts[row], present, upper.values, row, upper.inclusive);
+                ends[row] = upper == null
+                        ? present
+                        : search(others, rows, starts[row], present, upper.values, row, upper.inclusive);
             }
         }
         return new Partners(Selections.all(size), starts, ends, rows);
     }
 
     /** The first place whose value is at least a bound, or with {@code pastEqual} above it. */
-    private static int search(Vector values, int[] sorted, int from, int to, Vector bounds, int row, boolean pastEqual) {
+    private static int search(
+            Vector values, int[] sorted, int from, int to, Vector bounds, int row, boolean pastEqual) {
         while (from < to) {
             int middle = (from + to) >>> 1;
             int order = values.compare(sorted[middle], bounds, row);

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+
 /** The order of some rows. Rows that tie stay as they came, and a key is computed only if those before it leave a tie. */
 public final class RowOrder {
     private static final int SHORT_STRETCH = 12;
@@ -237,7 +238,8 @@ public final class RowOrder {
         Work.step(to - from);
         int[] left = Arrays.copyOfRange(rows, from, middle);
         for (int taken = 0, right = middle, place = from; taken < left.length; place++) {
-            rows[place] = right < to && compare(key, direction, rows[right], left[taken]) < 0 ? rows[right++] : left[taken++];
+            rows[place] =
+                    right < to && compare(key, direction, rows[right], left[taken]) < 0 ? rows[right++] : left[taken++];
         }
     }
 }

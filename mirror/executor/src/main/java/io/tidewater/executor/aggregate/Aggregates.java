@@ -1,0 +1,123 @@
+package io.tidewater.executor.aggregate;
+
+import io.tidewater.base.Work;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.executor.expression.CompiledExpression;
+import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.executor.vector.Rows;
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregates of one grouping, ready to be computed. Any number of runs may share them. */
+public final class Aggregates {
+    private final List<Filtered> byFilter;
+    private final int count;
+
+    /** The calls that have one FILTER. Their arguments are computed only for the rows that pass it. */
+    private record Filtered(@Nullable CompiledExpression filter, SharedInputs inputs, List<CompiledCall> calls) {}
+
+    private Aggregates(List<Filtered> byFilter, int count) {
+        this.byFilter = byFilter;
+        this.count = count;
+    }
+
+    /** @param calls without windows, and not of {@link AggregateFunction#GROUPING} */
+    public static Aggregates compile(List<Aggregate> calls, Function<Expr, CompiledExpression> compiler) {
+        Map<Expr, Filtered> byFilter = new LinkedHashMap<>();
+        for (int i = 0; i < calls.size(); i++) {
+            Filtered filtered = byFilter.computeIfAbsent(
+                    calls.get(i).clauses().filter(),
+                    filter -> new Filtered(
+                            filter.equals(Core.TRUE) ? null : compiler.apply(filter),
+                            new SharedInputs(),
+                            new ArrayList<>()));
+            filtered.calls.add(new CompiledCall(i, calls.get(i), filtered.inputs, compiler));
+        }
+        return new Aggregates(List.copyOf(byFilter.values()), calls.size());
+    }
+
+    /**
+     * For each call, its value in each group. A group may have no rows. The results stay charged.
+     *
+     * @param groupOfRow exactly as long as there are rows
+     */
+    public List<Vector> compute(Rows rows, int[] groupOfRow, int groups, Evaluation run) {
+        Vector[] results = new Vector[count];
+        for (Filtered each : byFilter) {
+            int[] passed = each.filter == null ? null : each.filter.select(rows, run);
+            if (passed == null || passed.length == rows.size()) {
+                compute(each, each.inputs.evaluate(rows, run), groupOfRow, groups, results);
+            } else {
+                compute(
+                        each,
+                        each.inputs.evaluate(rows.take(passed), run),
+                        Selections.compose(groupOfRow, passed),
+                        groups,
+                        results);
+            }
+        }
+        return Arrays.asList(results);
+    }
+
+    private static void compute(Filtered filtered, Vector[] values, int[] groupOfRow, int groups, Vector[] results) {
+        long inputBytes = filtered.inputs.charge(values);
+        for (CompiledCall call : filtered.calls) {
+            Work.step(groupOfRow.length);
+            results[call.index] = Work.briefly(() -> call.compute(values, groupOfRow, groups));
+            Work.charge(results[call.index].retainedBytes());
+        }
+        Work.release(inputBytes);
+    }
+
+    /** Applies a call's DISTINCT and ORDER BY, and then its function. */
+    private static final class CompiledCall {
+        final int index;
+        private final GroupedFunction function;
+        private final boolean distinct;
+        private final List<SortKey> order;
+        private final int[] inputPlaces;
+        private final int[] keyPlaces;
+
+        CompiledCall(int index, Aggregate call, SharedInputs shared, Function<Expr, CompiledExpression> compiler) {
+            this.index = index;
+            function = GroupedFunction.of(call);
+            distinct = call.clauses().distinct();
+            order = GroupedFunction.findsItsOrder(call) ? List.of() : call.order();
+            inputPlaces = shared.add(GroupedFunction.inputsOf(call), compiler);
+            keyPlaces = shared.add(order.stream().map(SortKey::value).toList(), compiler);
+        }
+
+        Vector compute(Vector[] values, int[] groupOfRow, int groups) {
+            List<Vector> inputs = SharedInputs.at(values, inputPlaces);
+            List<Vector> keys = SharedInputs.at(values, keyPlaces);
+            if (!distinct) {
+                return inOrder(inputs, keys, groupOfRow, groups);
+            }
+            int[] rows = GroupedRows.byValue(groupOfRow, groups, (order.isEmpty() ? inputs : keys).getFirst())
+                    .firstRows();
+            return inOrder(
+                    SharedInputs.take(inputs, rows),
+                    SharedInputs.take(keys, rows),
+                    Selections.compose(groupOfRow, rows),
+                    groups);
+        }
+
+        private Vector inOrder(List<Vector> inputs, List<Vector> keys, int[] groupOfRow, int groups) {
+            if (order.isEmpty()) {
+                return function.compute(inputs, groupOfRow, groups);
+            }
+            int[] rows = new GroupedRows(groupOfRow, groups, null).sorted(groupOfRow, keys, order);
+            return function.compute(SharedInputs.take(inputs, rows), Selections.compose(groupOfRow, rows), groups);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidewater.executor.aggregate;
+
+import io.tidewater.base.Work;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/** Picks the first input from the row in which the last one is least, or greatest. */
+public final class Extreme implements GroupedFunction {
+    private final boolean greatest;
+
+    /** Of two equal values that look different, PostgreSQL keeps the later one, unless they are of type char(n). */
+    private final boolean keepsFirst;
+
+    Extreme(Aggregate call, boolean greatest) {
+        this.greatest = greatest;
+        keepsFirst = call.type().is(Kind.BPCHAR);
+    }
+
+    @Override
+    public Vector compute(List<Vector> inputs, int[] groupOfRow, int groups) {
+        Vector keys = inputs.getLast();
+        int[] picked = GroupedRows.noRowForEach(groups);
+        if (keys instanceof LongValues longs && !keepsFirst) {
+            pickAmongLongs(longs, groupOfRow, picked);
+        } else {
+            for (int row = 0; row < groupOfRow.length; row++) {
+                if (!keys.isNull(row)) {
+                    picked[groupOfRow[row]] = better(keys, picked[groupOfRow[row]], row);
+                }
+            }
+        }
+        return inputs.getFirst().takeOrNull(picked);
+    }
+
+    /** The one of two rows to pick. Either may be -1, for none. */
+    public int better(Vector keys, int earlier, int later) {
+        if (earlier < 0 || later < 0) {
+            return Math.max(earlier, later);
+        }
+        int order = keys.compare(earlier, keys, later);
+        return (order == 0 ? keepsFirst : (order > 0) == greatest) ? earlier : later;
+    }
+
+    private void pickAmongLongs(LongValues keys, int[] groupOfRow, int[] picked) {
+        Work.charge((long) Long.BYTES * picked.length);
+        long[] least = new long[picked.length];
+        Arrays.fill(least, Long.MAX_VALUE);
+        long reversal = greatest ? -1 : 0;
+        for (int row = 0; row < groupOfRow.length; row++) {
+            long rank = keys.rank(row) ^ reversal;
+            int group = groupOfRow[row];
+            if (rank <= least[group] && !keys.isNull(row)) {
+                least[group] = rank;
+                picked[group] = row;
+            }
+        }
+    }
+}
