@@ -6,6 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.objects.S3ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Parameters;
         description = "Makes and drops indexes by hand. The mirror also makes those that its queries need, unasked.",
         footer = {
             "%nExamples:",
-            "  tidewater index create shipments customer_id --include booked_at,weight_kg",
+            "  tidewater index create shipments customer_id --include status,weight_kg --order-by booked_at",
             "  tidewater index drop shipments customer_id"
         },
         subcommands = {IndexCommand.Create.class, IndexCommand.Drop.class})
@@ -52,9 +53,15 @@ public final class IndexCommand {
                 description = "Columns to copy into it, so that queries need not read the table.")
         List<String> included = new ArrayList<>();
 
+        @Option(
+                names = "--order-by",
+                paramLabel = "COLUMN",
+                description = "A date or timestamp to sort each value's rows by, for queries with windows of time.")
+        Optional<String> order = Optional.empty();
+
         @Override
         public void run() {
-            subject.control(indexes -> indexes.create(subject.table, subject.column, included));
+            subject.control(indexes -> indexes.create(subject.table, subject.column, included, order));
             System.out.println(
                     "The index is being built. `SELECT * FROM tidewater.indexes` shows how far it has come.");
         }

@@ -33,11 +33,13 @@ import io.tidewater.table.state.Progress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /** One node's time as the committer, and the duties that go with it. */
 final class CommitterDuties {
     private static final Duration POLL = Duration.ofSeconds(1);
     private static final Duration INVENTORY_PAUSE = Duration.ofSeconds(10);
+    private static final int RUNS_PER_ROUND = 16;
 
     private final Committer committer;
     private final Workbench bench;
@@ -51,6 +53,7 @@ final class CommitterDuties {
     private final IndexChooser chooser;
     private final IndexBuilder indexes;
     private final Duration requestsPause;
+    private final Duration timePerRun;
     private final Checkpointer checkpointer;
     private final Cleaner cleaner;
     private final OrphanSweeper sweeper;
@@ -83,7 +86,8 @@ final class CommitterDuties {
         indexer = new KeyIndexer(bench, committer, keys, vectors, purge, options.interval());
         chooser = new IndexChooser(bench, committer, options.indexBudget());
         indexes = new IndexBuilder(bench, committer, vectors, purge);
-        requestsPause = Comparators.min(Duration.ofSeconds(5), Comparators.max(POLL, options.interval()));
+        requestsPause = Comparators.min(Duration.ofSeconds(2), Comparators.max(POLL, options.interval()));
+        timePerRun = Comparators.min(POLL, options.interval().dividedBy(RUNS_PER_ROUND));
         checkpointer = new Checkpointer(bench, committer);
         cleaner =
                 new Cleaner(bench, committer, metalog, versions, options.tablesRetention(), options.changesRetention());
@@ -132,9 +136,9 @@ final class CommitterDuties {
                 chooser.step();
                 yield requestsPause;
             }
-            case BUILD_INDEXES -> indexes.coverFiles() ? Duration.ZERO : POLL;
-            case MERGE_INDEXES -> indexes.mergeRuns() ? Duration.ZERO : POLL;
-            case MERGE_LARGE_INDEXES -> indexes.mergeLargeRuns() ? Duration.ZERO : requestsPause;
+            case BUILD_INDEXES -> pauseAfter(indexes::coverFiles);
+            case MERGE_INDEXES -> pauseAfter(indexes::mergeRuns);
+            case MERGE_LARGE_INDEXES -> indexes.mergeLargeRuns() > 0 ? Duration.ZERO : requestsPause;
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();
             case CLEAN -> clean();
@@ -143,6 +147,19 @@ final class CommitterDuties {
                 yield INVENTORY_PAUSE;
             }
         };
+    }
+
+    /** Each run is an object at least, so however many indexes there are, only so many are written in a round of apply. */
+    private Duration pauseAfter(IntSupplier writeRuns) {
+        long start = bench.environment().nanoTime();
+        int runs = writeRuns.getAsInt();
+        return runs == 0
+                ? POLL
+                : Comparators.max(
+                        Duration.ZERO,
+                        timePerRun
+                                .multipliedBy(runs)
+                                .minusNanos(bench.environment().nanoTime() - start));
     }
 
     private Duration compactTables() {

@@ -4,6 +4,7 @@ import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.log.LogSlot;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
@@ -103,10 +104,18 @@ final class TestMirror {
     void round() {
         clock.sleep(options.interval());
         for (Duty duty : duties) {
-            while (worker.step(duty).isZero() && duty != Duty.COMPACT_TABLES) {
+            while (step(duty) && duty != Duty.COMPACT_TABLES) {
                 // More is due at once.
             }
         }
+    }
+
+    /** Returns whether more is due within the interval, as it is after a pause that only spreads the writing of runs. */
+    private boolean step(Duty duty) {
+        LogSlot before = state().version();
+        return worker.step(duty).isZero()
+                || ((duty == Duty.BUILD_INDEXES || duty == Duty.MERGE_INDEXES)
+                        && !state().version().equals(before));
     }
 
     /** The live rows of the target table. */

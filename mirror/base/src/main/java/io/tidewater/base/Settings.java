@@ -115,8 +115,11 @@ public final class Settings {
     public static final Setting<Duration> TABLES_RETENTION = duration(
             "tables.retention", "15m", "How long replaced files stay, and so the longest that one read may last.");
 
-    public static final Setting<Double> INDEXES_BUDGET = share(
-            "indexes.budget", "0.5", "Storage for the indexes that queries ask for, as a share of the tables' bytes.");
+    public static final Setting<Double> INDEXES_BUDGET = number(
+            "indexes.budget",
+            "3",
+            100,
+            "Storage for the indexes that the mirror chooses, as a multiple of the tables' bytes.");
 
     // Query nodes: caches
     public static final Setting<OptionalLong> QUERY_DISK_CACHE = automaticBytes(
@@ -337,16 +340,16 @@ public final class Settings {
     }
 
     private static Setting<Double> share(String name, String meaning) {
-        return share(name, "0", meaning);
+        return number(name, "0", 1, meaning);
     }
 
-    private static Setting<Double> share(String name, String defaultText, String meaning) {
+    private static Setting<Double> number(String name, String defaultText, int most, String meaning) {
         return add(name, defaultText, meaning, text -> {
-            Double share = Doubles.tryParse(text);
-            if (share == null || !(share >= 0 && share <= 1)) {
-                throw new IllegalArgumentException("'%s' is not a number from 0 to 1".formatted(text));
+            Double number = Doubles.tryParse(text);
+            if (number == null || !(number >= 0 && number <= most)) {
+                throw new IllegalArgumentException("'%s' is not a number from 0 to %d".formatted(text, most));
             }
-            return share;
+            return number;
         });
     }
 

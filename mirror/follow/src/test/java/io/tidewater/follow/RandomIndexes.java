@@ -64,7 +64,8 @@ final class RandomIndexes {
     }
 
     private void change(TableState table, TableIndex index) {
-        var writer = new IndexRunWriter(bench, () -> "index/" + ++objects, table.schema(), index.definition());
+        var writer = new IndexRunWriter(
+                bench, () -> "index/" + ++objects, vectors, mirror.state(), table.id(), index.definition());
         List<IndexRun> whole = index.runs().values().stream()
                 .filter(run -> run.objects()
                         .allMatch(object -> mirror.store.get(object).isPresent()))
@@ -83,7 +84,12 @@ final class RandomIndexes {
                         .keySet()
                         .forEach(run -> changes.add(new Change.IndexRunRemoved(table.id(), index.id(), run)));
                 if (!files.isEmpty()) {
-                    changes.add(new Change.IndexRunAdded(table.id(), index.id(), writer.merge(whole, files)));
+                    changes.add(new Change.IndexRunAdded(
+                            table.id(),
+                            index.id(),
+                            writer.write(files.stream().map(table::file).toList(), whole)
+                                    .run()
+                                    .orElseThrow()));
                 }
             }
             default -> {
@@ -94,7 +100,7 @@ final class RandomIndexes {
                     changes.add(new Change.IndexRunAdded(
                             table.id(),
                             index.id(),
-                            writer.index(files, vectors).run().orElseThrow()));
+                            writer.write(files, List.of()).run().orElseThrow()));
                 }
             }
         }

@@ -96,13 +96,17 @@ class ShortcutMemoryTest {
         var objects = new AtomicInteger();
         var bench = new Workbench(
                 environment, written.store, new Limits(1, 1 << 26, 1 << 20, 1 << 24, 1 << 20, 4, 1 << 26, 1, 4, 512));
-        var writer = new IndexRunWriter(bench, () -> "index/" + objects.incrementAndGet(), table.schema(), definition);
+        var writer = new IndexRunWriter(
+                bench,
+                () -> "index/" + objects.incrementAndGet(),
+                new DeleteVectors(environment, written.store, 1 << 20),
+                written.state(),
+                1,
+                definition);
         written.commit(List.of(new Change.IndexRunAdded(
                 1,
                 definition.id(),
-                writer.index(
-                                List.copyOf(table.files().values()),
-                                new DeleteVectors(environment, written.store, 1 << 20))
+                writer.write(List.copyOf(table.files().values()), List.of())
                         .run()
                         .orElseThrow())));
         node.step();

@@ -16,6 +16,7 @@ public final class Campaign {
             long epochs,
             long answers,
             long indexedScans,
+            long childrenFound,
             long expiredPages,
             List<AssertionError> failures) {}
 
@@ -53,6 +54,7 @@ public final class Campaign {
                 outcomes.stream().mapToLong(Simulation.Outcome::epochs).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::answers).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::indexedScans).sum(),
+                outcomes.stream().mapToLong(Simulation.Outcome::childrenFound).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::expiredPages).sum(),
                 List.copyOf(failures));
     }

@@ -46,7 +46,13 @@ public final class Simulation {
 
     /** @param digest of every write to the store, with its time and bytes */
     public record Outcome(
-            long digest, long versions, long epochs, long answers, long indexedScans, long expiredPages) {}
+            long digest,
+            long versions,
+            long epochs,
+            long answers,
+            long indexedScans,
+            long childrenFound,
+            long expiredPages) {}
 
     private final RandomGenerator random;
     private final RunPlan plan;
@@ -89,6 +95,7 @@ public final class Simulation {
                 state.epoch().value(),
                 simulation.analysts.answers(),
                 simulation.analysts.indexedScans(),
+                simulation.analysts.childrenFound(),
                 simulation.ledger.expiredPages());
     }
 

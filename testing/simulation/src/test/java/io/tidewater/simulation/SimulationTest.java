@@ -21,6 +21,7 @@ class SimulationTest {
         assertThat(result.epochs()).isGreaterThan(SEEDS);
         assertThat(result.answers()).isGreaterThan(SEEDS * 5);
         assertThat(result.indexedScans()).isGreaterThan(SEEDS);
+        assertThat(result.childrenFound()).isGreaterThan(SEEDS);
         assertThat(result.expiredPages()).isGreaterThan(SEEDS);
     }
 

@@ -4,6 +4,7 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
@@ -40,6 +41,13 @@ public final class Purge {
     /** For an index's run or a key run, which keeps the entries of files that have gone. */
     public boolean isDue(TableState table, List<Long> fileIds, Stream<String> objects) {
         return !table.files().keySet().containsAll(fileIds) && objects.anyMatch(this::isOld);
+    }
+
+    /** A child table's labels are values of rows in other tables, any of which may have gone. */
+    public boolean isDue(TableState table, IndexRun run) {
+        return run.links().isEmpty()
+                ? isDue(table, run.fileIds(), run.objects())
+                : run.objects().anyMatch(this::isOld);
     }
 
     private static boolean holdsDroppedColumn(TableSchema table, TargetFile file) {

@@ -1,6 +1,7 @@
 package io.tidewater.apply.indexes;
 
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
@@ -13,9 +14,7 @@ import io.tidewater.table.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An index that a user asked for stays when its table or one of its columns goes on under another id. */
@@ -56,7 +55,7 @@ public final class CommandedIndexes {
                 .map(index -> new Change.IndexDefined(table.id(), index));
     }
 
-    /** Replaces one whose columns have been retyped, if there is any. Only one, since its id is the entry's version. */
+    /** Replaces one whose columns have been retyped or whose order is gone, if there is any. Only one, since its id is the entry's version. */
     static List<Change> followColumns(MirrorState state) {
         for (TableState table : state.tables().values()) {
             for (TableIndex index : table.indexes().values()) {
@@ -64,7 +63,8 @@ public final class CommandedIndexes {
                                 index.definition(),
                                 table.schema(),
                                 state.version().next().value())
-                        .filter(it -> !index.definition().heldColumnIds().containsAll(it.heldColumnIds()));
+                        .filter(it -> !index.definition().heldColumnIds().containsAll(it.heldColumnIds())
+                                || !it.orderColumnId().equals(index.definition().orderColumnId()));
                 if (now.isPresent()) {
                     return List.of(
                             new Change.IndexDropped(table.id(), index.id()),
@@ -81,15 +81,26 @@ public final class CommandedIndexes {
 
     /** The index on the same columns of the source, unless it is not commanded or its column was dropped. */
     private static Optional<IndexDefinition> fitted(IndexDefinition index, TableSchema table, long id) {
-        Set<Integer> places = index.heldColumnIds().stream().map(Column::place).collect(Collectors.toSet());
-        List<Integer> held = table.columns().stream()
-                .map(Column::id)
-                .filter(column -> places.contains(Column.place(column))
-                        || table.keyColumnIds().contains(column))
+        List<Integer> held = index.heldColumnIds().stream()
+                .flatMap(column -> successor(table, column).stream())
                 .toList();
-        return held.stream()
-                .filter(column -> index.commanded() && Column.place(column) == Column.place(index.columnId()))
-                .findFirst()
-                .map(column -> new IndexDefinition(id, column, held, true, index.usedMillis()));
+        return successor(table, index.columnId())
+                .filter(_ -> index.commanded())
+                .map(column -> IndexRequest.create(table.id(), column, held))
+                .map(plain -> index.orderColumnId().stream()
+                        .boxed()
+                        .flatMap(order -> successor(table, order).stream())
+                        .map(plain::orderedBy)
+                        .findFirst()
+                        .orElse(plain))
+                .map(request ->
+                        IndexDesigner.commanded(table, request).withId(id).with(index.origin(), index.usedMillis()));
+    }
+
+    private static Optional<Integer> successor(TableSchema table, int columnId) {
+        return table.columns().stream()
+                .map(Column::id)
+                .filter(id -> Column.place(id) == Column.place(columnId))
+                .findFirst();
     }
 }

@@ -2,235 +2,236 @@ package io.tidewater.apply.indexes;
 
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
-import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.table.state.IndexDefinition.Origin;
 import io.tidewater.table.state.MirrorState;
-import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides which indexes exist, from the requests of query nodes and users. It alone defines and drops them. */
+/** Decides which indexes exist, from the source's policies and the requests of query nodes and users. It alone defines and drops them. */
 public final class IndexChooser {
     private static final Logger LOG = LoggerFactory.getLogger(IndexChooser.class);
     private static final int REQUESTS_AT_ONCE = 100;
     private static final Duration KEPT_UNUSED = Duration.ofDays(7);
     private static final Duration USE_PRECISION = Duration.ofHours(1);
 
-    /** Indexes may pass the budget by this factor before one is dropped, so that a low estimate does not build it over and over. */
-    private static final double SLACK = 1.25;
+    /** Queries that disagree about an index's order must not have it built over and over. */
+    private static final Duration ORDER_KEPT = Duration.ofDays(1);
 
-    private record Placed(TableState table, TableIndex index) {
-        Change drop() {
-            return new Change.IndexDropped(table.id(), index.id());
-        }
-    }
+    /** How long a policy waits once its index has not fitted the budget. */
+    private static final Duration POLICY_PAUSE = Duration.ofHours(1);
+
+    /** A smaller table is one page of an index anyway. */
+    private static final int LEAST_POLICY_ROWS = 256;
+
+    private record Subject(int tableId, int columnId) {}
+
+    private record Policies(Attributes database, List<TableSchema> tables, List<IndexRequest> wants) {}
 
     private final Workbench bench;
     private final Committer committer;
-    private final double budgetShare;
+    private final IndexBudget budget;
+    private final IndexDesigner designer;
 
-    /** @param budgetShare of the tables' bytes, for the indexes that no user asked for */
-    public IndexChooser(Workbench bench, Committer committer, double budgetShare) {
+    /** Until when, by the log's clock. A new committer forgets both. */
+    private final Map<Subject, Long> ordersKept = new HashMap<>();
+
+    private final Map<Subject, Long> policiesPaused = new HashMap<>();
+    private Policies policies = new Policies(Attributes.NONE, List.of(), List.of());
+
+    /** @param budgetFactor of the tables' bytes, for the indexes that no user asked for */
+    public IndexChooser(Workbench bench, Committer committer, double budgetFactor) {
         this.bench = bench;
         this.committer = committer;
-        this.budgetShare = budgetShare;
+        budget = new IndexBudget(bench, budgetFactor);
+        designer = new IndexDesigner(bench, budget);
     }
 
     public void step() {
-        for (String key : bench.list(IndexRequests.PREFIX, "", REQUESTS_AT_ONCE)) {
-            try {
-                bench.get(key).map(IndexRequest::decode).ifPresent(this::takeUp);
-            } catch (CorruptDataException e) {
-                LOG.warn("Ignoring {}: {}", key, e.getMessage());
-            }
-            bench.delete(List.of(key));
-        }
+        ordersKept.values().removeIf(until -> until <= committer.clockMillis());
+        policiesPaused.values().removeIf(until -> until <= committer.clockMillis());
+        takeUpRequests();
+        followPolicies();
         committer.commit(CommandedIndexes::followColumns);
-        committer.commit(
-                now -> all(now).filter(this::isUseless).map(Placed::drop).toList());
-        MirrorState state = committer.state();
-        if (chosen(state).findAny().isPresent()
-                && chosen(state).mapToLong(placed -> placed.index.bytes()).sum() > SLACK * budget(state)) {
-            committer.commit(now -> chosen(now)
-                    .min(Comparator.comparingLong(
-                            placed -> placed.index.definition().usedMillis()))
-                    .map(Placed::drop)
-                    .stream()
-                    .toList());
+        committer.commit(now -> PlacedIndex.all(now)
+                .filter(placed -> isUseless(now, placed))
+                .map(PlacedIndex::drop)
+                .toList());
+        budget.excess(committer.state()).ifPresent(excess -> {
+            var subject = new Subject(excess.table().id(), excess.definition().columnId());
+            policiesPaused.put(subject, committer.clockMillis() + POLICY_PAUSE.toMillis());
+            edit(subject, placed -> Stream.of(placed.drop()).filter(excess.drop()::equals));
+        });
+    }
+
+    private void takeUpRequests() {
+        List<String> keys = bench.list(IndexRequests.PREFIX, "", REQUESTS_AT_ONCE);
+        List<Optional<byte[]>> requests = bench.request(keys, bench::get);
+        for (int i = 0; i < keys.size(); i++) {
+            try {
+                requests.get(i).map(IndexRequest::decode).ifPresent(this::takeUp);
+            } catch (CorruptDataException e) {
+                LOG.warn("Ignoring {}: {}", keys.get(i), e.getMessage());
+            }
+            bench.delete(List.of(keys.get(i)));
         }
     }
 
     private void takeUp(IndexRequest request) {
-        TableState table = committer.state().tables().get(request.tableId());
-        if (table == null || table.schema().columns().stream().noneMatch(column -> column.id() == request.columnId())) {
+        MirrorState state = committer.state();
+        TableState table = state.tables().get(request.tableId());
+        if (table == null || table.schema().column(request.columnId()).isEmpty()) {
             return;
         }
+        var subject = new Subject(table.id(), request.columnId());
+        long clock = committer.clockMillis();
         switch (request.kind()) {
-            case WANT -> want(table, request);
-            case USE -> noteUse(table, request);
-            case CREATE -> define(table, request, held(table.schema(), request, request.heldColumnIds()), true);
-            case DROP -> edit(table, now -> on(now, request).map(index -> new Placed(now, index).drop()));
+            case WANT -> {
+                designer.design(state, request, Origin.QUERIES, !ordersKept.containsKey(subject))
+                        .ifPresent(index -> define(table, index));
+                if (request.orderColumnId().isPresent()) {
+                    ordersKept.putIfAbsent(subject, clock + ORDER_KEPT.toMillis());
+                }
+            }
+            case USE ->
+                edit(
+                        subject,
+                        placed -> Stream.of(placed.define(placed.definition().origin(), clock))
+                                .filter(_ -> clock - placed.definition().usedMillis() >= USE_PRECISION.toMillis()));
+            case CREATE -> define(table, IndexDesigner.commanded(table.schema(), request));
+            case DROP -> edit(subject, placed -> Stream.of(placed.drop()));
             case REPAIR ->
                 edit(
-                        table,
-                        now -> on(now, request)
-                                .flatMap(index -> index.runs().values().stream()
-                                        .filter(run -> run.objects().anyMatch(request.damagedObject()::equals))
-                                        .map(run -> new Change.IndexRunRemoved(now.id(), index.id(), run.id()))));
+                        subject,
+                        placed -> placed.index().runs().values().stream()
+                                .filter(run -> run.objects().anyMatch(request.damagedObject()::equals))
+                                .map(run -> new Change.IndexRunRemoved(
+                                        table.id(), placed.index().id(), run.id())));
         }
     }
 
-    private void noteUse(TableState table, IndexRequest request) {
-        long clock = committer.clockMillis();
-        edit(
-                table,
-                now -> on(now, request)
-                        .map(TableIndex::definition)
-                        .filter(index -> clock - index.usedMillis() >= USE_PRECISION.toMillis())
-                        .map(index -> new Change.IndexDefined(
-                                table.id(),
-                                new IndexDefinition(
-                                        index.id(),
-                                        index.columnId(),
-                                        index.heldColumnIds(),
-                                        index.commanded(),
-                                        clock))));
-    }
-
-    /** One index serves all queries on its column, so it grows by the columns of each. Failing that, it holds only pointers. */
-    private void want(TableState table, IndexRequest request) {
-        TableSchema schema = table.schema();
-        List<Integer> needed = held(schema, request, request.heldColumnIds());
-        List<IndexDefinition> existing =
-                on(table, request).map(TableIndex::definition).toList();
-        if (table.files().isEmpty()
-                || existing.stream().anyMatch(index -> index.heldColumnIds().containsAll(needed))) {
-            return;
-        }
-        IndexSample sample = IndexSample.take(bench, table, schema.columns().get(schema.indexOf(request.columnId())));
-        if (!sample.isSelective(bench.limits().indexedGroupBytes())) {
-            return;
-        }
+    /** An index whose policy has gone stays for as long as queries use it. */
+    private void followPolicies() {
         MirrorState state = committer.state();
-        long room = budget(state)
-                - chosen(state)
-                        .filter(other -> other.table.id() != table.id()
-                                || other.index.definition().columnId() != request.columnId())
-                        .mapToLong(this::bytesWhenBuilt)
-                        .sum();
-        List<Integer> covering = held(
-                schema,
-                request,
-                Stream.concat(
-                                needed.stream(),
-                                existing.stream()
-                                        .filter(index -> !index.commanded())
-                                        .flatMap(index -> index.heldColumnIds().stream()))
-                        .toList());
-        Stream.of(covering, held(schema, request, List.of()))
-                .limit(existing.isEmpty() ? 2 : 1)
-                .filter(columns -> sample.estimatedBytes(columns) <= room)
-                .findFirst()
-                .ifPresent(columns -> define(table, request, columns, false));
-    }
-
-    private long bytesWhenBuilt(Placed placed) {
-        long covered = placed.index.liveRows(placed.table);
-        IndexDefinition index = placed.index.definition();
-        TableSchema schema = placed.table.schema();
-        if (covered > 0) {
-            return (long) ((double) placed.index.bytes() * placed.table.liveRows() / covered);
+        List<TableSchema> tables =
+                state.tables().values().stream().map(TableState::schema).toList();
+        if (!policies.database.equals(state.database()) || !policies.tables.equals(tables)) {
+            policies = new Policies(state.database(), tables, Tenancy.of(SourceAccess.of(state.database()), tables));
         }
-        return placed.table.files().isEmpty() || !index.fits(schema)
-                ? 0
-                : IndexSample.take(bench, placed.table, schema.columns().get(schema.indexOf(index.columnId())))
-                        .estimatedBytes(index.heldColumnIds());
+        committer.commit(now -> PlacedIndex.all(now)
+                .filter(placed -> placed.definition().origin() == Origin.POLICY
+                        && policies.wants.stream().noneMatch(want -> isFor(want, placed)))
+                .map(placed -> placed.define(Origin.QUERIES, committer.clockMillis()))
+                .toList());
+        for (IndexRequest want : policies.wants) {
+            TableState table = state.table(want.tableId());
+            var subject = new Subject(table.id(), want.columnId());
+            if (table.liveRows() >= LEAST_POLICY_ROWS
+                    && !table.copying()
+                    && want.ancestors().stream()
+                            .noneMatch(
+                                    ancestor -> state.table(ancestor.tableId()).copying())
+                    && PlacedIndex.all(table)
+                            .noneMatch(placed -> placed.definition().origin() == Origin.POLICY && isFor(want, placed))
+                    && !policiesPaused.containsKey(subject)) {
+                designer.design(state, withoutMemberships(state, want), Origin.POLICY, false)
+                        .ifPresentOrElse(
+                                index -> define(table, index),
+                                () -> policiesPaused.put(subject, committer.clockMillis() + POLICY_PAUSE.toMillis()));
+            }
+        }
     }
 
-    private void define(TableState table, IndexRequest request, List<Integer> held, boolean commanded) {
-        Optional<Long> same = on(table, request)
-                .filter(index -> index.definition().heldColumnIds().equals(held))
-                .map(TableIndex::id)
-                .findFirst();
-        long clock = committer.clockMillis();
-        edit(
-                table,
-                _ -> Stream.of(new Change.IndexDefined(
+    private static boolean isFor(IndexRequest want, PlacedIndex placed) {
+        IndexDefinition index = placed.definition();
+        return placed.table().id() == want.tableId()
+                && index.columnId() == want.columnId()
+                && want.ancestors().stream()
+                        .limit(index.ancestors().size())
+                        .toList()
+                        .equals(index.ancestors());
+    }
+
+    /**
+     * A table that has many rows for each value lists a tenant's members, and is no parent. The way ends before it, as it
+     * does before one that cannot be joined.
+     */
+    private IndexRequest withoutMemberships(MirrorState state, IndexRequest want) {
+        long parents = Ancestry.of(
+                        state,
+                        state.table(want.tableId())
+                                .schema()
+                                .column(want.columnId())
+                                .orElseThrow(),
+                        want.ancestors())
+                .stream()
+                .flatMap(ancestry -> ancestry.steps().stream())
+                .takeWhile(step -> step.table()
+                                .schema()
+                                .keyColumnIds()
+                                .equals(List.of(step.join().id()))
+                        || step.table().files().isEmpty()
+                        || !IndexSample.take(bench, step.table(), step.join())
+                                .variety(step.join())
+                                .isShared())
+                .count();
+        return want.under(want.ancestors().stream().limit(parents).toList());
+    }
+
+    private void define(TableState table, IndexDefinition index) {
+        committer.commit(now -> Stream.ofNullable(now.tables().get(table.id()))
+                .<Change>map(current -> new Change.IndexDefined(
                         table.id(),
-                        new IndexDefinition(
-                                same.orElse(committer.state().version().next().value()),
-                                request.columnId(),
-                                held,
-                                commanded,
-                                clock))));
+                        index.with(index.origin(), committer.clockMillis())
+                                .withId(PlacedIndex.all(current)
+                                        .map(PlacedIndex::definition)
+                                        .filter(same -> same.storesLike(index)
+                                                && (index.commanded()
+                                                        ? same.origin() != Origin.POLICY
+                                                        : !same.commanded()))
+                                        .map(IndexDefinition::id)
+                                        .findFirst()
+                                        .orElse(now.version().next().value()))))
+                .toList());
         LOG.info(
                 "Indexing column {} of {}, with the values of columns {}",
-                request.columnId(),
+                index.columnId(),
                 table.schema().name(),
-                held);
+                index.heldColumnIds());
     }
 
-    private boolean isUseless(Placed placed) {
-        TableState table = placed.table;
-        IndexDefinition index = placed.index.definition();
-        if (!index.fits(table.schema())) {
-            return !CommandedIndexes.stays(index, table.schema());
+    private boolean isUseless(MirrorState state, PlacedIndex placed) {
+        IndexDefinition index = placed.definition();
+        if (Ancestry.of(state, placed.table(), index).isEmpty()) {
+            return !CommandedIndexes.stays(index, placed.table().schema());
         }
-        return !index.commanded()
-                && (committer.clockMillis() - index.usedMillis() > KEPT_UNUSED.toMillis()
-                        || table.indexes().tailMap(index.id(), false).values().stream()
-                                .anyMatch(newer -> newer.definition().columnId() == index.columnId()
-                                        && newer.definition()
-                                                .heldColumns(table.schema())
-                                                .containsAll(index.heldColumns(table.schema()))
-                                        && newer.liveRows(table) >= placed.index.liveRows(table)));
+        return (index.origin() == Origin.QUERIES
+                        && committer.clockMillis() - index.usedMillis() > KEPT_UNUSED.toMillis())
+                || (!index.commanded()
+                        && placed.successors().anyMatch(newer -> newer.coveredRows() >= placed.coveredRows()));
     }
 
-    private long budget(MirrorState state) {
-        return (long) (budgetShare
-                * state.tables().values().stream()
-                        .flatMap(table -> table.files().values().stream())
-                        .mapToLong(file -> file.file().length())
-                        .sum());
-    }
-
-    private void edit(TableState table, Function<TableState, Stream<Change>> changes) {
-        committer.commit(now ->
-                Stream.ofNullable(now.tables().get(table.id())).flatMap(changes).toList());
-    }
-
-    /** The indexed column, the key, and those of the others that the table has. */
-    private static List<Integer> held(TableSchema table, IndexRequest request, Collection<Integer> others) {
-        return table.columns().stream()
-                .map(Column::id)
-                .filter(id -> id == request.columnId() || table.keyColumnIds().contains(id) || others.contains(id))
-                .toList();
-    }
-
-    private static Stream<TableIndex> on(TableState table, IndexRequest request) {
-        return table.indexes().values().stream()
-                .filter(index -> index.definition().columnId() == request.columnId());
-    }
-
-    private static Stream<Placed> all(MirrorState state) {
-        return state.tables().values().stream()
-                .flatMap(table -> table.indexes().values().stream().map(index -> new Placed(table, index)));
-    }
-
-    private static Stream<Placed> chosen(MirrorState state) {
-        return all(state).filter(placed -> !placed.index.definition().commanded());
+    /** Changes each index on the column. */
+    private void edit(Subject subject, Function<PlacedIndex, Stream<Change>> changes) {
+        committer.commit(now -> Stream.ofNullable(now.tables().get(subject.tableId))
+                .flatMap(PlacedIndex::all)
+                .filter(placed -> placed.definition().columnId() == subject.columnId)
+                .flatMap(changes)
+                .toList());
     }
 }

@@ -12,6 +12,7 @@ import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Makes and drops indexes by name, from any process that can write to the store. Each call waits for the committer. */
@@ -29,16 +30,26 @@ public final class IndexControl {
         versions = new VersionReader(environment, store, mirror);
     }
 
-    public void create(String tableName, String column, List<String> included) {
+    public void create(String tableName, String column, List<String> included, Optional<String> order) {
         TableState table = table(tableName);
         int columnId = columnId(table, column);
         if (columnId == table.schema().keyColumnIds().getFirst()) {
             throw new UserError("%s is sorted by %s, so it needs no index on it.".formatted(tableName, column));
         }
-        send(IndexRequest.create(
+        IndexRequest request = IndexRequest.create(
                 table.id(),
                 columnId,
-                included.stream().map(name -> columnId(table, name)).toList()));
+                included.stream().map(name -> columnId(table, name)).toList());
+        send(order.map(name -> request.orderedBy(timeId(table, name))).orElse(request));
+    }
+
+    private int timeId(TableState table, String name) {
+        int id = columnId(table, name);
+        if (table.schema().column(id).filter(EntryLayout::isTime).isEmpty()) {
+            throw new UserError(
+                    "An index can be ordered only by a date or a timestamp, which %s is not.".formatted(name));
+        }
+        return id;
     }
 
     public void drop(String tableName, String column) {

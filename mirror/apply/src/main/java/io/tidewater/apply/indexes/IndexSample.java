@@ -2,7 +2,6 @@ package io.tidewater.apply.indexes;
 
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.ByteSource;
-import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.RowGroup;
@@ -15,11 +14,33 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What one row group of a table's largest file says about an index that is yet to be built. */
-record IndexSample(long tableRows, RowGroup group, ByteSource source, Column column) {
-    /** With fewer values than one in so many rows, most row groups hold each, and a query returns much of what it reads. */
-    private static final int ROWS_PER_VALUE = 16;
+record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, long mostBytes) {
+    /** How many different values some rows of a column have, and how many of those rows are not NULL. */
+    record Variety(long values, long rows) {
+        /** With fewer values, a scan returns much of what it reads. */
+        boolean isSelective() {
+            return values >= LEAST_VALUES;
+        }
+
+        /** Whether a value stands for many rows, as a tenant does. */
+        boolean repeats() {
+            return values < UNIQUE_SHARE * rows;
+        }
+
+        /** Whether that is the rule. */
+        boolean isShared() {
+            return 2 * values <= rows;
+        }
+    }
+
+    private static final int LEAST_VALUES = 32;
+    private static final double UNIQUE_SHARE = 0.99;
+
+    /** A column with longer values on average is held only if queries ask for it. */
+    private static final int NARROW_BYTES = 256;
 
     /** A file id and a row number. */
     private static final int POINTER_BYTES = 4;
@@ -35,36 +56,50 @@ record IndexSample(long tableRows, RowGroup group, ByteSource source, Column col
                         .thenComparingInt(DataFile::rows))
                 .orElseThrow();
         ByteSource source = ByteSource.of(bench.environment(), bench.store(), file);
-        List<RowGroup> groups = FileIndex.read(file, source).rowGroups();
-        RowGroup group = groups.get((groups.size() - 1) / 2);
-        return new IndexSample(table.liveRows(), group, source, column);
+        return new IndexSample(
+                table,
+                FileIndex.read(file, source).rowGroups(),
+                source,
+                bench.limits().indexedGroupBytes());
     }
 
-    /** False too if the values take more than so many bytes. */
-    boolean isSelective(long mostBytes) {
-        List<ColumnChunk> chunks = group.chunks(List.of(column));
-        if (chunks.stream().anyMatch(chunk -> chunk.length() > mostBytes)) {
-            return false;
+    /** The other groups' bounds count too, since rows that were loaded value by value have few in each. Values that are too long count as none. */
+    Variety variety(Column column) {
+        if (!isWithin(column, mostBytes)) {
+            return new Variety(0, 0);
         }
-        ByteSource fetched = source.gathered(chunks);
-        if (group.decodedBytes(fetched, column) > mostBytes) {
-            return false;
-        }
-        ColumnVector values = group.read(fetched, column);
-        long distinct = IntStream.range(0, values.size())
-                .mapToObj(values::value)
-                .filter(Objects::nonNull)
-                .distinct()
-                .count();
-        return distinct * ROWS_PER_VALUE >= values.size() - values.nullCount();
+        ColumnVector values = group().read(source, column);
+        return new Variety(
+                Stream.concat(
+                                IntStream.range(0, values.size()).mapToObj(values::value),
+                                groups.stream().map(other -> other.stats(column).min()))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count(),
+                (long) values.size() - values.nullCount());
+    }
+
+    boolean isNarrow(Column column) {
+        return isWithin(column, (long) NARROW_BYTES * group().rows());
     }
 
     long estimatedBytes(Collection<Integer> heldColumnIds) {
         double stored = heldColumnIds.stream()
-                .map(group::chunk)
+                .map(group()::chunk)
                 .filter(Objects::nonNull)
-                .mapToLong(ColumnChunk::length)
+                .mapToLong(chunk -> chunk.length()
+                        + (long) DISORDER_BYTES
+                                * (group().rows() - chunk.stats().nullCount()))
                 .sum();
-        return (long) (tableRows * (stored / group.rows() + DISORDER_BYTES * heldColumnIds.size() + POINTER_BYTES));
+        return (long) (table.liveRows() * (stored / group().rows() + POINTER_BYTES));
+    }
+
+    private boolean isWithin(Column column, long bytes) {
+        return group().chunks(List.of(column)).stream().allMatch(chunk -> chunk.length() <= bytes)
+                && group().decodedBytes(source, column) <= bytes;
+    }
+
+    private RowGroup group() {
+        return groups.get((groups.size() - 1) / 2);
     }
 }

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of a run, in order. It fetches several at a time, one window ahead of its reader. */
 final class PageStream extends AbstractIterator<RowBlock> {
-    /** The most streams that one merge reads. */
-    static final int MOST_AT_ONCE = 32;
-
     private final Workbench bench;
     private final List<Column> columns;
     private final Iterator<List<DataFile>> windows;
@@ -32,7 +29,8 @@ final class PageStream extends AbstractIterator<RowBlock> {
         windows = Iterators.concat(Iterators.transform(
                 parts.iterator(),
                 part -> Tiers.within(
-                                bench.limits().taskBytes() / (4 * MOST_AT_ONCE),
+                                bench.limits().taskBytes()
+                                        / (4L * bench.limits().mergedAtOnce()),
                                 IndexPages.pages(
                                         part, IndexPages.directoryOf(part).read(bench.environment(), bench.store())),
                                 DataFile::length)

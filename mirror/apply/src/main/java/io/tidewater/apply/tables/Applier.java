@@ -98,12 +98,11 @@ public final class Applier {
         return Duration.ZERO;
     }
 
-    /** Puts compacted files in the place of their inputs, and deletes in them the rows that were deleted meanwhile. */
-    boolean adopt(List<Rewrite.Result> results) {
-        return adopt(results, (_, _) -> Stream.empty());
-    }
-
-    /** @param alongside further changes for the same entry, from the state before it and the changes to the files */
+    /**
+     * Puts compacted files in the place of their inputs, and deletes in them the rows that were deleted meanwhile.
+     *
+     * @param alongside further changes for the same entry, from the state before it and the changes to the files
+     */
     boolean adopt(List<Rewrite.Result> results, BiFunction<MirrorState, List<Change>, Stream<Change>> alongside) {
         return turn.take(() -> {
             MirrorState state = committer.state();

@@ -109,7 +109,8 @@ public final class TargetCompactor {
                         return file;
                     });
             applier.adopt(
-                    List.of(new Rewrite.Result(job, files)), indexes.coverAhead(table, files, job.lineage(), staging));
+                    List.of(new Rewrite.Result(job, files)),
+                    indexes.coverAhead(table.id(), files, job.lineage(), staging));
         }
     }
 
@@ -178,7 +179,15 @@ public final class TargetCompactor {
                             bench, inputs, vectors, outputs, (file, reader) -> keys.learn(job.table(), file, reader)))
                     .toList();
             outputs.finish();
-            applier.adopt(results);
+            List<IndexBuilder.Prepared> runs = results.stream()
+                    .filter(result -> result.job().bytes() >= bench.limits().packedBytes())
+                    .map(result -> indexes.coverAhead(
+                            result.job().table().id(),
+                            result.files(),
+                            result.job().lineage(),
+                            staging))
+                    .toList();
+            applier.adopt(results, (now, changes) -> runs.stream().flatMap(run -> run.apply(now, changes)));
         }
     }
 }

@@ -40,6 +40,16 @@ public record Limits(
         return parallelism * (taskBytes + 3L * fileBytes);
     }
 
+    /** The heap in which one thread sorts the entries of an index. */
+    public long sortedBytes() {
+        return taskBytes / 2;
+    }
+
+    /** How many sorted pieces of an index one merge reads. Each holds a decoded page. */
+    public int mergedAtOnce() {
+        return Math.clamp(taskBytes / (2 * MB), 32, 64);
+    }
+
     /** An index leaves out a file if the strings that it would hold of one row group take more. */
     public long indexedGroupBytes() {
         return Math.max(4 * MB, taskBytes / 3);

@@ -36,6 +36,7 @@ public final class Workbench {
     private final ObjectStore store;
     private final Limits limits;
     private final Turn hugeRows = new Turn(this);
+    private final Turn heavyEntries = new Turn(this);
     private final Turn longKeys = new Turn(this);
 
     public Workbench(Environment environment, ObjectStore store, Limits limits) {
@@ -64,6 +65,11 @@ public final class Workbench {
     /** The keys of a row group are copied several times as they are decoded, so the node decodes long ones a group at a time. */
     public <R> R copyKeys(long bytes, Supplier<R> work) {
         return isHeavyForKeys(bytes) ? longKeys.take(work) : work.get();
+    }
+
+    /** The node sorts entries from {@link Limits#lightGroupBytes heavy} row groups on one thread at a time. */
+    public <R> R index(boolean heavy, Supplier<R> work) {
+        return heavy ? heavyEntries.take(work) : work.get();
     }
 
     public static boolean isHeavyForKeys(long bytes) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.system;
 
+import com.google.common.base.Ascii;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Translator;
@@ -83,11 +84,18 @@ public final class StatusRows {
                                 .filter(column -> column.id() != columnId && column.id() != TableSchema.ROW_ID.id())
                                 .map(Column::name)
                                 .toList())
-                .with("origin", index.definition().commanded() ? "command" : "queries")
+                .with("origin", Ascii.toLowerCase(index.definition().origin().name()))
                 .with("covered_rows", index.liveRows(target))
                 .with("target_rows", target.liveRows())
                 .with("runs", index.runs().size())
-                .with("bytes", index.bytes());
+                .with("bytes", index.bytes())
+                .with("by_parent", index.definition().isChild())
+                .with(
+                        "ordered_by",
+                        index.definition().orderColumnId().stream()
+                                .mapToObj(id -> table.column(id).orElseThrow().name())
+                                .findFirst()
+                                .orElse(null));
     }
 
     public static void views(RelationNamespace namespace, Rights rights, SystemRows out) {

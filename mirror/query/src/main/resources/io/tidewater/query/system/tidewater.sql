@@ -70,7 +70,9 @@ CREATE TABLE tidewater.indexes (
   covered_rows int8,
   target_rows int8,
   runs int4,
-  bytes int8
+  bytes int8,
+  by_parent bool,
+  ordered_by text
 );
 
 CREATE TABLE tidewater.statements (

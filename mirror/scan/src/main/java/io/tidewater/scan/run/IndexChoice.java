@@ -89,6 +89,7 @@ final class IndexChoice {
                 .flatMap(condition -> table.indexes().values().stream()
                         .filter(index -> index.definition().columnId()
                                 == condition.column().id())
+                        .filter(index -> !index.definition().isChild())
                         .filter(index -> index.definition().commanded() || !bounded || rows > RECENT_WINDOW)
                         .map(index -> new IndexLookup(split, table, index, condition, needed)))
                 .filter(lookup -> lookup.coveredRows() > 0)

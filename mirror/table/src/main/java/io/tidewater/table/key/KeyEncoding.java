@@ -54,7 +54,7 @@ public final class KeyEncoding {
     }
 
     /** See {@link LongKeys#pieces}. */
-    Iterator<RowBlock> pieces(RowBlock block) {
+    public Iterator<RowBlock> pieces(RowBlock block) {
         return LongKeys.pieces(
                 block,
                 fixedWidth

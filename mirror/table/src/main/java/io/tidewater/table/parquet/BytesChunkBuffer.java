@@ -14,6 +14,7 @@ final class BytesChunkBuffer extends ChunkBuffer {
     private static final int ENTRY_BITS = 0xFFFF;
 
     private static final int KEPT_BYTES = 1 << 20;
+    private static final int ENTRIES_PER_LOOKUP = 16;
 
     private ByteOutput data = new ByteOutput();
     private int[] offsets = new int[16];
@@ -26,6 +27,9 @@ final class BytesChunkBuffer extends ChunkBuffer {
     /** Values that come with a dictionary are looked up once an entry. By block and entry, the code plus one, or 0. */
     private int[][] codeOfEntry = {};
 
+    /** A dictionary with more entries would cost more to set that up for than it saves. */
+    private int mostRemembered;
+
     void add(byte[] source, int start, int length) {
         reserveCodes(1);
         codes[count] = entryFor(source, start, length);
@@ -35,6 +39,7 @@ final class BytesChunkBuffer extends ChunkBuffer {
     @Override
     void expect(int blocks, int more) {
         codeOfEntry = new int[blocks][];
+        mostRemembered = ENTRIES_PER_LOOKUP * more / blocks;
         reserveCodes(more);
     }
 
@@ -42,7 +47,7 @@ final class BytesChunkBuffer extends ChunkBuffer {
     void addValues(int block, ColumnVector column, int from, int to) {
         BytesVector vector = (BytesVector) column;
         int[] given = vector.codes();
-        if (given == null) {
+        if (given == null || vector.entryCount() > mostRemembered) {
             for (int row = from; row < to; row++) {
                 add(vector.data(), vector.start(row), vector.length(row));
             }

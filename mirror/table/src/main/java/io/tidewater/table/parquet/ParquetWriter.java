@@ -27,7 +27,7 @@ public final class ParquetWriter {
     /** Small, so that a lookup by key decodes little. */
     public static final int ROW_GROUP_ROWS = 16_384;
     /** A row group ends with the row that takes its strings past this size. */
-    private static final long ROW_GROUP_STRING_BYTES = 16 << 20;
+    public static final long ROW_GROUP_STRING_BYTES = 16 << 20;
 
     static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
@@ -112,7 +112,19 @@ public final class ParquetWriter {
     /** Lays the file out one row group after another, which suits one that is read whole and soon replaced. */
     public EncodedFile finish() {
         endLastGroup();
-        return laidOut(ChunkOrder.byGroup(groups.size(), columns.size()), false);
+        return laidOut(ChunkOrder.byGroup(groups.size(), columns.size()), false, true);
+    }
+
+    /** The same without the standard footer, for a small file that only Tidewater reads. The writer then starts on the next. */
+    public EncodedFile finishPage() {
+        endLastGroup();
+        EncodedFile page = laidOut(ChunkOrder.byGroup(groups.size(), columns.size()), false, false);
+        file.resize(MAGIC.length);
+        groups.clear();
+        written.clear();
+        writtenRows = 0;
+        largestGroupBytes = 0;
+        return page;
     }
 
     /** Lays the file out one column after another, so that a column's chunks can be fetched together. */
@@ -122,7 +134,7 @@ public final class ParquetWriter {
                 .filter(column -> keyColumnIds.contains(columns.get(column).id()))
                 .boxed()
                 .toList();
-        return laidOut(ChunkOrder.byColumn(groups.size(), columns.size(), keyColumns), true);
+        return laidOut(ChunkOrder.byColumn(groups.size(), columns.size(), keyColumns), true, true);
     }
 
     private void endLastGroup() {
@@ -134,7 +146,7 @@ public final class ParquetWriter {
         }
     }
 
-    private EncodedFile laidOut(List<ChunkOrder.Cell> order, boolean byColumn) {
+    private EncodedFile laidOut(List<ChunkOrder.Cell> order, boolean byColumn, boolean standard) {
         int indexOffset = MAGIC.length;
         for (ChunkOrder.Cell cell : order) {
             List<ChunkEncoder.Written> chunks = written.get(cell.group());
@@ -145,14 +157,16 @@ public final class ParquetWriter {
         List<RowGroup> moved = new ArrayList<>();
         for (RowGroup group : groups) {
             List<ChunkEncoder.Written> chunks = written.get(group.index());
-            footer.addRowGroup(group.rows(), chunks);
             moved.add(new RowGroup(group.index(), group.firstRow(), group.rows(), group.keys(), chunksOf(chunks)));
         }
         byte[] index = new FileIndex(moved).encode();
         var tail = new ByteOutput();
         tail.write(index);
-        footer.writeTo(tail, writtenRows);
-        tail.write(MAGIC);
+        if (standard) {
+            groups.forEach(group -> footer.addRowGroup(group.rows(), written.get(group.index())));
+            footer.writeTo(tail, writtenRows);
+            tail.write(MAGIC);
+        }
 
         byte[] bytes = Arrays.copyOf(MAGIC, indexOffset + tail.size());
         for (ChunkOrder.Cell cell : order) {

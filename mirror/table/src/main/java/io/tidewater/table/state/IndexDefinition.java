@@ -90,6 +90,10 @@ public record IndexDefinition(
         return new IndexDefinition(id, columnId, ancestors, orderColumnId, heldColumnIds, newOrigin, newUsedMillis);
     }
 
+    public IndexDefinition withId(long newId) {
+        return new IndexDefinition(newId, columnId, ancestors, orderColumnId, heldColumnIds, origin, usedMillis);
+    }
+
     void writeTo(ByteOutput out) {
         out.writeVarLong(0); // Earlier formats start with the id, which is never zero.
         out.writeVarLong(id);

@@ -1,11 +1,9 @@
 package io.tidewater.table.state;
 
-import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.DataFile;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -14,12 +12,14 @@ import java.util.stream.Stream;
  *
  * @param fileIds ascending
  * @param parts in the order of their values. Each is a series of pages, and has their directory in the place of an index.
- * @param labels {@link Labels#ABSENT} unless its index is a child table's
+ * @param links for a child table, parts that have each pair of {@link Labels#LINK} and {@link Labels#LABEL} among the entries at
+ *     least once, sorted by both
  */
-public record IndexRun(List<Long> fileIds, List<DataFile> parts, Labels labels) {
+public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links) {
     public IndexRun {
         fileIds = List.copyOf(fileIds);
         parts = List.copyOf(parts);
+        links = List.copyOf(links);
     }
 
     /** A file is in one run of an index at most, so its first file names a run. */
@@ -45,7 +45,7 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, Labels labels) 
 
     /** The parts of its entries and of its links. */
     public Stream<DataFile> stored() {
-        return Stream.concat(parts.stream(), labels.links().stream());
+        return Stream.concat(parts.stream(), links.stream());
     }
 
     public Stream<String> objects() {
@@ -53,11 +53,9 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, Labels labels) 
     }
 
     void writeTo(ByteOutput out) {
-        if (!labels.equals(Labels.ABSENT)) {
+        if (!links.isEmpty()) {
             out.writeVarLong(0); // A run has files, so this cannot be taken for their number.
-            writeParts(labels.links(), out);
-            out.writeVarLong(labels.position().value());
-            out.writeList(labels.contested(), out::writeZigZag);
+            writeParts(links, out);
         }
         out.writeList(fileIds, out::writeVarLong);
         writeParts(parts, out);
@@ -66,10 +64,10 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, Labels labels) 
     static IndexRun readFrom(ByteInput in) {
         List<Long> fileIds = in.readList(in::readVarLong);
         if (!fileIds.isEmpty()) {
-            return new IndexRun(fileIds, readParts(in), Labels.ABSENT);
+            return new IndexRun(fileIds, readParts(in), List.of());
         }
-        var labels = new Labels(readParts(in), new Position(in.readVarLong()), Set.copyOf(in.readList(in::readZigZag)));
-        return new IndexRun(in.readList(in::readVarLong), readParts(in), labels);
+        List<DataFile> links = readParts(in);
+        return new IndexRun(in.readList(in::readVarLong), readParts(in), links);
     }
 
     private static void writeParts(List<DataFile> parts, ByteOutput out) {

@@ -79,7 +79,7 @@ public record TableState(
     }
 
     /** Each object once for each use, but not for that by a page of the feed. */
-    Stream<String> objects() {
+    public Stream<String> objects() {
         return Streams.concat(
                 files.values().stream().flatMap(TargetFile::objects),
                 feed.objects(),

@@ -26,6 +26,10 @@ public record RowPicks(List<RowBlock> blocks, int[] blockOf, int[] rowOf) {
         return new RowPicks(blocks, takenBlocks, takenRows);
     }
 
+    public RowPicks slice(int from, int to) {
+        return new RowPicks(blocks, Arrays.copyOfRange(blockOf, from, to), Arrays.copyOfRange(rowOf, from, to));
+    }
+
     /** One column of each block. */
     public ColumnVector[] vectors(int column) {
         ColumnVector[] vectors = new ColumnVector[blocks.size()];

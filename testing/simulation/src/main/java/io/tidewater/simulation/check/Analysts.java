@@ -30,6 +30,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.pcollections.HashTreePMap;
+import org.pcollections.TreePMap;
 import org.pcollections.TreePVector;
 
 /** Reads through query nodes, and checks each answer against the model and against all reads that came before. */
@@ -39,6 +40,7 @@ public final class Analysts {
     private final Map<Database, Long> newestSeen = new EnumMap<>(Database.class);
     private long answers;
     private long indexedScans;
+    private long childrenFound;
 
     public Analysts(Source source, RandomGenerator random) {
         this.source = source;
@@ -48,6 +50,11 @@ public final class Analysts {
     /** How many reads were answered and checked. */
     public long answers() {
         return answers;
+    }
+
+    /** How many rows of child tables with runs were found under their tenants. */
+    public long childrenFound() {
+        return childrenFound;
     }
 
     public long indexedScans() {
@@ -69,6 +76,18 @@ public final class Analysts {
             List<Runnable> checks = new ArrayList<>();
             try {
                 snapshot.tables().forEach(table -> checks.add(query(snapshot, table, database)));
+                snapshot.tables()
+                        .forEach(table -> snapshot.target(table.id()).stream()
+                                .flatMap(target -> target.indexes().values().stream())
+                                .filter(index -> index.definition().isChild()
+                                        && !index.runs().isEmpty())
+                                .findFirst()
+                                .flatMap(index -> TenantJoin.draw(
+                                        random,
+                                        source.at(snapshot.position().value()).orElse(TreePMap.empty()),
+                                        table.id(),
+                                        index.definition()))
+                                .ifPresent(join -> checks.add(query(snapshot, join))));
             } catch (RuntimeException e) {
                 checks.add(() -> {
                     throw e;
@@ -140,12 +159,7 @@ public final class Analysts {
                 table.id(), feed, Lists.transform(columns, Column::id), condition.filter(), null, List.of());
         Scan scan = snapshot.scan(List.of(request), Cancellation.NONE).getFirst();
         indexedScans += scan.counts().index().isPresent() ? 1 : 0;
-        Scan.Cursor cursor = scan.open().cursor();
-        List<List<Optional<Value>>> rows = new ArrayList<>();
-        for (Batch batch; (batch = cursor.next()) != null; ) {
-            rows.addAll(
-                    Row.allOf(batch.columns(), IntStream.range(0, batch.size()).toArray()));
-        }
+        List<List<Optional<Value>>> rows = rowsOf(scan);
         return () -> Promise.requireSameRows(
                 rows,
                 all.stream().filter(condition.test()).toList(),
@@ -156,6 +170,25 @@ public final class Analysts {
                                 database,
                                 snapshot.position().value(),
                                 condition.filter()));
+    }
+
+    private Runnable query(Snapshot snapshot, TenantJoin join) {
+        List<List<Optional<Value>>> rows =
+                rowsOf(snapshot.scan(join.requests(), Cancellation.NONE).getLast());
+        return () -> {
+            join.check(rows, snapshot.position().value());
+            childrenFound += join.children().size();
+        };
+    }
+
+    private static List<List<Optional<Value>>> rowsOf(Scan scan) {
+        Scan.Cursor cursor = scan.open().cursor();
+        List<List<Optional<Value>>> rows = new ArrayList<>();
+        for (Batch batch; (batch = cursor.next()) != null; ) {
+            rows.addAll(
+                    Row.allOf(batch.columns(), IntStream.range(0, batch.size()).toArray()));
+        }
+        return rows;
     }
 
     /** A filter on any column, which must neither lose a row nor bring back a replaced one. */

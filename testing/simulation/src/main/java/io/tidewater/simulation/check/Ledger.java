@@ -38,6 +38,7 @@ public final class Ledger implements ObjectStore {
     private final long tablesRetentionMillis;
     private final long changesRetentionMillis;
     private final StoredTables tables;
+    private final StoredRuns runs;
     /** When each object that was ever needed stopped being so, by the log's clock. */
     private final Map<String, Long> releasedAt = new HashMap<>();
 
@@ -61,6 +62,7 @@ public final class Ledger implements ObjectStore {
         tablesRetentionMillis = tablesRetention.toMillis() * 3 / 2;
         changesRetentionMillis = changesRetention.toMillis();
         tables = new StoredTables(store, source);
+        runs = new StoredRuns(tables);
     }
 
     public MirrorState state() {
@@ -220,6 +222,7 @@ public final class Ledger implements ObjectStore {
                 .forEach((id, table) ->
                         checkExpiry(before.tables().getOrDefault(id, table).feed(), table.feed()));
         tables.check(before, state);
+        runs.check(state);
     }
 
     private void checkExpiry(Feed before, Feed after) {

@@ -76,13 +76,8 @@ public final class StoredTables {
     private List<List<Optional<Value>>> rows(TableState table) {
         List<List<Optional<Value>>> rows = new ArrayList<>();
         for (TargetFile file : table.files().values()) {
-            Mask stored = file.deletes()
-                    .stored()
-                    .map(vector -> vector.decode(read(vector.extent())))
-                    .orElse(Mask.NONE);
             List<List<Optional<Value>>> all = read(file.file(), table.schema().columns());
-            Arrays.stream(stored.union(file.deletes().recent()).visibleRows(0, all.size()))
-                    .forEach(row -> rows.add(all.get(row)));
+            Arrays.stream(liveRows(file)).forEach(row -> rows.add(all.get(row)));
         }
         Promise.PREFIX.require(
                 rows.size() == table.liveRows(),
@@ -91,6 +86,14 @@ public final class StoredTables {
                 table.liveRows(),
                 rows.size());
         return rows;
+    }
+
+    int[] liveRows(TargetFile file) {
+        Mask stored = file.deletes()
+                .stored()
+                .map(vector -> vector.decode(read(vector.extent())))
+                .orElse(Mask.NONE);
+        return stored.union(file.deletes().recent()).visibleRows(0, file.file().rows());
     }
 
     /** By position and sequence. Reads check the values. */
@@ -118,11 +121,11 @@ public final class StoredTables {
                 what);
     }
 
-    private static long number(Optional<Value> value) {
+    static long number(Optional<Value> value) {
         return ((Value.OfLong) value.orElseThrow()).number();
     }
 
-    private List<List<Optional<Value>>> read(DataFile file, List<Column> columns) {
+    List<List<Optional<Value>>> read(DataFile file, List<Column> columns) {
         Decoded known = decoded.get(file);
         if (known == null
                 || known.columns().size() < columns.size()
@@ -138,7 +141,7 @@ public final class StoredTables {
         return Lists.transform(known.rows(), row -> row.subList(0, columns.size()));
     }
 
-    private byte[] read(Extent extent) {
+    byte[] read(Extent extent) {
         return store.get(extent.object(), extent.offset(), extent.length()).orElseThrow();
     }
 }

@@ -2,12 +2,14 @@ package io.tidewater.simulation.model;
 
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Asks for indexes at random. The simulated tables are too small for queries to do so. */
 public final class IndexUser {
@@ -28,12 +30,39 @@ public final class IndexUser {
                 .flatMap(index -> index.runs().values().stream().flatMap(IndexRun::objects))
                 .toList();
         return Optional.of(
-                switch (random.nextInt(8)) {
+                switch (random.nextInt(12)) {
                     case 0 -> IndexRequest.drop(table.id(), column);
                     case 1 -> IndexRequest.want(table.id(), column, held);
                     case 2 -> IndexRequest.repair(table.id(), column, objects.isEmpty() ? "" : pick(objects, random));
-                    default -> IndexRequest.create(table.id(), column, held);
+                    case 3, 4, 5, 6 ->
+                        IndexRequest.want(table.id(), column, held)
+                                .under(way(state, table.schema().column(column).orElseThrow(), random));
+                    default -> IndexRequest.create(table.id(), column, held).orderedBy(pick(columns, random));
                 });
+    }
+
+    /** Any column of a like type will do as a parent's key, in any table. Values are few, so many rows have none or several parents. */
+    private static List<Ancestor> way(MirrorState state, Column referring, RandomGenerator random) {
+        List<Ancestor> steps = state.tables().values().stream()
+                .flatMap(parent -> parent.schema().columns().stream()
+                        .filter(join -> join.type().kind() == referring.type().kind())
+                        .map(join -> new Ancestor(
+                                parent.id(),
+                                join.id(),
+                                parent.indexes().isEmpty()
+                                        ? pick(parent.schema().columns(), random)
+                                                .id()
+                                        : pick(List.copyOf(parent.indexes().values()), random)
+                                                .definition()
+                                                .columnId())))
+                .toList();
+        Ancestor step = pick(steps, random);
+        Column next =
+                state.table(step.tableId()).schema().column(step.nextColumnId()).orElseThrow();
+        return random.nextInt(4) > 0
+                ? List.of(step)
+                : Stream.concat(Stream.of(step), way(state, next, random).stream())
+                        .toList();
     }
 
     private static <T> T pick(List<T> items, RandomGenerator random) {

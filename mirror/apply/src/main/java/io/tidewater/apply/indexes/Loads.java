@@ -1,0 +1,91 @@
+package io.tidewater.apply.indexes;
+
+import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Tiers;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.table.state.TargetFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** Cuts the files that an index is to cover into loads: as many entries as one thread sorts in memory. */
+final class Loads {
+    /** One of some equal shares of a file's row groups. */
+    record Share(int place, TargetFile file, int index, int count, long bytes) {
+        List<RowGroup> of(List<RowGroup> groups) {
+            return groups.subList(groups.size() * index / count, groups.size() * (index + 1) / count);
+        }
+    }
+
+    /** An entry's file, row and label, and what sorting it takes. */
+    private static final int BYTES_PER_ENTRY = 64;
+
+    /** An open file takes memory too. */
+    private static final int MOST_FILES = 256;
+
+    private final Limits limits;
+    private final long rowBytes;
+    private final int copiesOfStrings;
+
+    Loads(Limits limits, TableSchema table, IndexDefinition index) {
+        this.limits = limits;
+        List<Column> held = index.heldColumns(table);
+        rowBytes = BYTES_PER_ENTRY + (long) Long.BYTES * held.size();
+        copiesOfStrings = held.stream()
+                .filter(column -> !column.type().isLong())
+                .mapToInt(column -> column.id() == index.columnId() ? 2 : 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** About the heap that sorting the file's entries takes. */
+    long bytes(TargetFile file) {
+        return bytes(file, fullGroups(file.file()));
+    }
+
+    /** Whether one row group may take much of a load. */
+    boolean isHeavy(TargetFile file) {
+        return copiesOfStrings > 0 && file.file().groupBytes() > limits.lightGroupBytes();
+    }
+
+    /** @param countGroups is asked only about files whose row groups may have ended early */
+    List<List<Share>> cut(
+            List<TargetFile> files, ToIntFunction<TargetFile> placeOf, ToIntFunction<TargetFile> countGroups) {
+        List<Share> shares = new ArrayList<>();
+        for (TargetFile file : files) {
+            int groups = file.file().groupBytes() < ParquetWriter.ROW_GROUP_STRING_BYTES
+                    ? fullGroups(file.file())
+                    : countGroups.applyAsInt(file);
+            long live = bytes(file, groups);
+            // The live rows may all lie in one share.
+            long bytes = live <= limits.sortedBytes() ? live : wholeBytes(file.file(), groups);
+            int count = Math.clamp(Math.ceilDiv(bytes, limits.sortedBytes()), 1, groups);
+            for (int index = 0; index < count; index++) {
+                shares.add(new Share(placeOf.applyAsInt(file), file, index, count, bytes / count));
+            }
+        }
+        return Tiers.within(
+                limits.sortedBytes(), shares, share -> Math.max(share.bytes, limits.sortedBytes() / MOST_FILES));
+    }
+
+    private long bytes(TargetFile file, int groups) {
+        return (long) ((double) wholeBytes(file.file(), groups)
+                * file.liveRows()
+                / file.file().rows());
+    }
+
+    private long wholeBytes(DataFile file, int groups) {
+        long numbers = (long) Long.BYTES * file.columns().size() * file.rows();
+        long strings = Math.clamp((long) groups * file.groupBytes() - numbers, 0, groups * limits.indexedGroupBytes());
+        return rowBytes * file.rows() + copiesOfStrings * strings;
+    }
+
+    private static int fullGroups(DataFile file) {
+        return Math.ceilDiv(file.rows(), ParquetWriter.ROW_GROUP_ROWS);
+    }
+}

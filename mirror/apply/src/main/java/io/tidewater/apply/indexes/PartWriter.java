@@ -1,0 +1,143 @@
+package io.tidewater.apply.indexes;
+
+import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Outputs;
+import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowPicks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Cuts sorted entries into pages and parts. A lookup fetches and decodes whole pages, so values with few entries share small
+ * ones, which end with a value. One with many gets large pages of its own, which compress better.
+ */
+final class PartWriter {
+    private static final int MOST_PAGE_ROWS = 8192;
+    private static final int LEAST_PAGE_ROWS = 8;
+    private static final int MOST_PAGE_STRING_BYTES = 256 << 10;
+
+    /** A shared page is full at so many bytes, decoded, for each row that the largest may have: 64 kB. */
+    private static final int SHARED_BYTES_PER_ROW = 8;
+
+    /** A merge holds the directory of one part of each run. */
+    private static final int MOST_PART_PAGES = 1024;
+
+    private final EntryLayout layout;
+    private final Outputs outputs;
+    private final int pageRows;
+    private final long sharedBytes;
+    private final long partBytes;
+    private final ParquetWriter page;
+    private final List<DataFile> parts = new ArrayList<>();
+    private IndexPages part;
+    private int rows;
+    private long stringBytes;
+    private boolean shared;
+    private ColumnVector lastVector = LongVector.of();
+    private int lastRow;
+
+    /** @param searched false for entries that will only be merged, which need no small pages */
+    PartWriter(Limits limits, EntryLayout layout, Outputs outputs, boolean searched) {
+        this.layout = layout;
+        this.outputs = outputs;
+        pageRows = Math.clamp(limits.fileBytes() / 512, LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
+        sharedBytes = searched ? (long) SHARED_BYTES_PER_ROW * pageRows : Integer.MAX_VALUE;
+        partBytes = limits.fileBytes() / 4;
+        page = new ParquetWriter(
+                layout.columns(),
+                List.of(layout.columns().get(layout.sortPlace()).id()));
+        part = new IndexPages(layout.bounded());
+    }
+
+    /** It is called once. */
+    List<DataFile> write(Iterator<RowPicks> sorted) {
+        sorted.forEachRemaining(this::add);
+        endPage();
+        endPart();
+        return parts;
+    }
+
+    private void add(RowPicks picks) {
+        ColumnVector[] values = picks.vectors(layout.sortPlace());
+        ColumnVector[][] strings = IntStream.range(0, layout.columns().size())
+                .filter(place -> !layout.columns().get(place).type().isLong())
+                .mapToObj(picks::vectors)
+                .toArray(ColumnVector[][]::new);
+        long rowBytes = (long) Long.BYTES * layout.columns().size();
+        int appended = 0;
+        for (int at = 0; at < picks.size(); at++) {
+            int block = picks.blockOf()[at];
+            int row = picks.rowOf()[at];
+            if (rows > 0) {
+                long bytes = rows * rowBytes + stringBytes;
+                boolean ends = rows == pageRows || stringBytes >= MOST_PAGE_STRING_BYTES;
+                if (same(lastVector, lastRow, values[block], row)) {
+                    ends |= shared && bytes >= 2 * sharedBytes;
+                } else {
+                    long ahead = at + sharedBytes * rows / bytes;
+                    boolean fillsAPage = ahead < picks.size()
+                            && same(
+                                    values[block],
+                                    row,
+                                    values[picks.blockOf()[(int) ahead]],
+                                    picks.rowOf()[(int) ahead]);
+                    ends |= bytes >= sharedBytes || fillsAPage;
+                    shared = true;
+                }
+                if (ends) {
+                    page.append(picks.slice(appended, at));
+                    appended = at;
+                    endPage();
+                }
+            }
+            rows++;
+            for (ColumnVector[] column : strings) {
+                stringBytes += ((BytesVector) column[block]).length(row);
+            }
+            lastVector = values[block];
+            lastRow = row;
+        }
+        page.append(picks.slice(appended, picks.size()));
+    }
+
+    private static boolean same(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+        if (left instanceof BytesVector one && right instanceof BytesVector other) {
+            return Arrays.equals(
+                    one.data(),
+                    one.start(leftRow),
+                    one.end(leftRow),
+                    other.data(),
+                    other.start(rightRow),
+                    other.end(rightRow));
+        }
+        return ((LongVector) left).get(leftRow) == ((LongVector) right).get(rightRow);
+    }
+
+    private void endPage() {
+        if (rows > 0) {
+            part.add(page.finishPage());
+        }
+        rows = 0;
+        stringBytes = 0;
+        shared = false;
+        if (part.size() >= partBytes || part.pageCount() == MOST_PART_PAGES) {
+            endPart();
+        }
+        Entries.letOthersRun();
+    }
+
+    private void endPart() {
+        if (part.pageCount() > 0) {
+            parts.add(outputs.add(part.finish()));
+            part = new IndexPages(layout.bounded());
+        }
+    }
+}

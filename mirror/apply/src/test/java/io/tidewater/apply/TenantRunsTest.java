@@ -1,0 +1,305 @@
+package io.tidewater.apply;
+
+import static io.tidewater.apply.Family.BODY;
+import static io.tidewater.apply.Family.ID;
+import static io.tidewater.apply.Family.MADE_AT;
+import static io.tidewater.apply.Family.NOBODY;
+import static io.tidewater.apply.Family.NOTES;
+import static io.tidewater.apply.Family.OWNER;
+import static io.tidewater.apply.Family.PROJECTS;
+import static io.tidewater.apply.Family.SEEN_AT;
+import static io.tidewater.apply.Family.TASKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import io.tidewater.apply.work.Limits;
+import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.index.IndexRequests;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.ColumnType.Kind;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Ancestor;
+import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Labels;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.vector.RowBlock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Where apply puts each tenant's rows. That runs hold the right rows whatever happens is checked in the simulation. */
+class TenantRunsTest {
+    /** A load has about 2,000 entries, a page up to 390, and a shared one about 40. */
+    private static final Limits LIMITS = new Limits(2, 1 << 19, 1_000_000, 200_000, 10_000, 4, 64 << 20, 100, 16, 512);
+
+    private static final int PROJECT_COUNT = 2000;
+
+    private final TestMirror mirror = new TestMirror(LIMITS, Duration.ofMinutes(1), 3);
+    private Family family = new Family(Kind.BIGINT);
+
+    /** Half of all projects are tenant 0's, and some are nobody's. */
+    private static int tenantOf(int project) {
+        return project % 2 == 0 ? 0 : project % 99 == 0 ? NOBODY : project % 200;
+    }
+
+    private void load() {
+        mirror.batches.define(family.tables());
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, PROJECT_COUNT), TenantRunsTest::tenantOf);
+        write(TASKS, Operation.INSERT, IntStream.range(0, 3 * PROJECT_COUNT), task -> task / 3);
+        write(NOTES, Operation.INSERT, IntStream.range(0, PROJECT_COUNT), note -> note * 4);
+        mirror.round();
+    }
+
+    private void write(int table, Operation operation, IntStream ids, IntUnaryOperator owner) {
+        mirror.batches.publish(List.of(), List.of(family.write(mirror.batches, table, operation, ids, owner)));
+    }
+
+    private void ask(IndexRequest request) {
+        IndexRequests.send(mirror.clock, mirror.objects, request);
+        mirror.round();
+        mirror.round();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BIGINT", "UUID", "TEXT"})
+    void childrenAndGrandchildrenLieUnderTheirTenantAndOrphansUnderNone(Kind kind) {
+        family = new Family(kind);
+        load();
+        ask(Family.byTenant(TASKS));
+        ask(Family.byTenant(NOTES));
+
+        assertThat(codes(TASKS, IndexRun::parts, column(ID), Labels.LABEL))
+                .isEqualTo(labels(IntStream.range(0, 3 * PROJECT_COUNT), task -> tenantOf(task / 3)));
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL))
+                .isEqualTo(labels(IntStream.range(0, PROJECT_COUNT), TenantRunsTest::tenantOf));
+        assertThat(codes(NOTES, IndexRun::parts, column(ID), Labels.LABEL))
+                .isEqualTo(labels(
+                        IntStream.range(0, PROJECT_COUNT),
+                        note -> note * 4 < 3 * PROJECT_COUNT ? tenantOf(note * 4 / 3) : NOBODY));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BIGINT", "UUID", "TEXT"})
+    void aSmallTenantHasOneSmallPageAndALargeOneItsOwnInOrderOfTime(Kind kind) {
+        family = new Family(kind);
+        load();
+        ask(Family.byTenant(PROJECTS));
+
+        long large = Labels.code(family.value(0));
+        Set<Long> seen = new HashSet<>();
+        List<Long> times = new ArrayList<>();
+        for (RowBlock page : pages(PROJECTS, IndexRun::parts, List.of(column(OWNER), column(MADE_AT)))) {
+            Set<Long> tenants = Set.copyOf(Longs.asList(Labels.codes(page.column(0))));
+            if (tenants.contains(large)) {
+                assertThat(tenants).hasSize(1);
+                times.addAll(Longs.asList(Labels.codes(page.column(1))));
+            } else {
+                assertThat(page.size()).isLessThan(100);
+                assertThat(tenants).allMatch(seen::add);
+            }
+        }
+        assertThat(seen).hasSize(100);
+        assertThat(times).hasSize(PROJECT_COUNT / 2).isSorted();
+    }
+
+    @Test
+    void mergingLabelsTheChildrenOfMovedAndLateParentsAnew() {
+        mirror.duties.remove(Duty.COMPACT_TABLES);
+        load();
+        write(TASKS, Operation.UPDATE, IntStream.of(0), _ -> PROJECT_COUNT);
+        ask(Family.byTenant(TASKS));
+        write(PROJECTS, Operation.UPDATE, IntStream.of(1), _ -> 77);
+        write(PROJECTS, Operation.INSERT, IntStream.of(PROJECT_COUNT), _ -> 78);
+        mirror.round();
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL))
+                .containsEntry(1L, 1L)
+                .containsEntry((long) PROJECT_COUNT, Labels.NONE);
+
+        write(
+                TASKS,
+                Operation.INSERT,
+                IntStream.range(3 * PROJECT_COUNT, 6 * PROJECT_COUNT),
+                task -> task % PROJECT_COUNT);
+        mirror.round();
+        assertThat(index(TASKS).runs()).hasSize(1);
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL))
+                .containsEntry(1L, 77L)
+                .containsEntry((long) PROJECT_COUNT, 78L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INSERT", "UPDATE"})
+    void everyFileIsCoveredInItsRoundByFewRunsThatAreWrittenFewTimes(Operation operation) {
+        load();
+        ask(Family.byTenant(TASKS));
+        int rounds = 64;
+        int rows = 300;
+        Set<IndexRun> written = new HashSet<>();
+        for (int round = 0; round < rounds; round++) {
+            int first = operation == Operation.INSERT
+                    ? 3 * PROJECT_COUNT + round * rows
+                    : round * rows % (3 * PROJECT_COUNT);
+            write(TASKS, operation, IntStream.range(first, first + rows), task -> task % PROJECT_COUNT);
+            mirror.round();
+            TableIndex index = index(TASKS);
+            written.addAll(index.runs().values());
+            assertThat(index.uncovered(mirror.state().table(TASKS))).isEmpty();
+            assertThat(index.runs().size()).isLessThanOrEqualTo(6);
+            assertThat(index.runs().values().stream()
+                            .mapToLong(IndexRun::entries)
+                            .sum())
+                    .isLessThanOrEqualTo(2 * mirror.state().table(TASKS).liveRows());
+        }
+        assertThat(written.stream().mapToLong(IndexRun::entries).sum()).isLessThan(8L * rounds * rows);
+    }
+
+    @Test
+    void queriesChangeTheOrderButNotBackAndForth() {
+        load();
+        ask(Family.byTenant(PROJECTS));
+        assertThat(index(PROJECTS).definition().orderColumnId()).hasValue(MADE_AT);
+        ask(Family.byTenant(PROJECTS).orderedBy(SEEN_AT));
+        ask(Family.byTenant(PROJECTS).orderedBy(MADE_AT));
+        assertThat(index(PROJECTS).definition().orderColumnId()).hasValue(SEEN_AT);
+    }
+
+    @Test
+    void anAddedColumnJoinsOnceAQueryAsksForIt() {
+        load();
+        ask(Family.byTenant(TASKS));
+        var added = new Column(9, "added", ColumnType.of(Kind.BIGINT), true, Optional.of(new Value.OfLong(5)));
+        alter(
+                TASKS,
+                column -> column.id() == SEEN_AT
+                        ? Stream.of(column, added)
+                        : Stream.of(column).filter(_ -> column.id() != BODY));
+        ask(IndexRequest.want(TASKS, OWNER, List.of(added.id()))
+                .under(Family.byTenant(TASKS).ancestors()));
+
+        assertThat(index(TASKS).definition().heldColumnIds()).containsExactly(ID, OWNER, MADE_AT, SEEN_AT, added.id());
+        assertThat(codes(TASKS, IndexRun::parts, column(ID), added).values())
+                .hasSize(3 * PROJECT_COUNT)
+                .containsOnly(5L);
+    }
+
+    @Test
+    void childrenLoseTheirRunsWithTheTenantColumn() {
+        load();
+        ask(Family.byTenant(NOTES));
+        assertThat(index(NOTES).runs()).isNotEmpty();
+        alter(PROJECTS, column -> Stream.of(column).filter(_ -> column.id() != OWNER));
+        assertThat(mirror.state().table(NOTES).indexes()).isEmpty();
+    }
+
+    @Test
+    void aCommandedIndexOutlastsItsOrderColumn() {
+        load();
+        ask(IndexRequest.create(PROJECTS, OWNER, List.of()).orderedBy(SEEN_AT));
+        assertThat(index(PROJECTS).definition().orderColumnId()).hasValue(SEEN_AT);
+        alter(PROJECTS, column -> Stream.of(column).filter(_ -> column.id() != SEEN_AT));
+        assertThat(index(PROJECTS).definition().orderColumnId()).isEmpty();
+        assertThat(index(PROJECTS).liveRows(mirror.state().table(PROJECTS))).isEqualTo(PROJECT_COUNT);
+    }
+
+    @Test
+    void childrenAreNotPlacedUnderAColumnWithFewValues() {
+        mirror.batches.define(family.tables());
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, PROJECT_COUNT), project -> project % 20);
+        write(TASKS, Operation.INSERT, IntStream.range(0, PROJECT_COUNT), task -> task);
+        mirror.round();
+        ask(Family.byTenant(TASKS));
+        assertThat(mirror.state().table(TASKS).indexes()).isEmpty();
+    }
+
+    @Test
+    void anotherColumnOfTheParentDoesNotTakeTheTenantsPlace() {
+        load();
+        ask(Family.byTenant(TASKS).under(List.of(new Ancestor(PROJECTS, ID, BODY))));
+        ask(Family.byTenant(TASKS));
+        assertThat(mirror.state().table(TASKS).indexes().values())
+                .extracting(index -> index.definition().ancestors().getLast().nextColumnId())
+                .containsExactly(BODY, OWNER);
+    }
+
+    @Test
+    void aDeletedParentsTenantLeavesTheLabelsInTime() {
+        mirror.duties.remove(Duty.COMPACT_TABLES);
+        load();
+        ask(Family.byTenant(TASKS));
+        write(PROJECTS, Operation.DELETE, IntStream.of(1), _ -> NOBODY);
+        for (int days = 0; days < 20; days += 5) {
+            mirror.clock.sleep(Duration.ofDays(5));
+            ask(IndexRequest.use(TASKS, OWNER));
+        }
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL)).containsEntry(1L, Labels.NONE);
+    }
+
+    private void alter(int tableId, Function<Column, Stream<Column>> change) {
+        TableSchema old = family.table(tableId);
+        mirror.batches.define(List.of(new TableSchema(
+                tableId,
+                2,
+                old.namespace(),
+                old.name(),
+                old.columns().stream().flatMap(change).toList(),
+                old.keyColumnIds())));
+        mirror.round();
+    }
+
+    private Column column(int id) {
+        return family.table(PROJECTS).column(id).orElseThrow();
+    }
+
+    private TableIndex index(int tableId) {
+        return Iterables.getOnlyElement(mirror.state().table(tableId).indexes().values());
+    }
+
+    private Map<Long, Long> labels(IntStream ids, IntUnaryOperator tenant) {
+        return ids.boxed()
+                .collect(Collectors.toMap(
+                        id -> Labels.code(family.value(id)),
+                        id -> tenant.applyAsInt(id) == NOBODY
+                                ? Labels.NONE
+                                : Labels.code(family.value(tenant.applyAsInt(id)))));
+    }
+
+    private Map<Long, Long> codes(int tableId, Function<IndexRun, List<DataFile>> parts, Column key, Column value) {
+        Map<Long, Long> codes = new HashMap<>();
+        for (RowBlock page : pages(tableId, parts, List.of(key, value))) {
+            long[] keys = Labels.codes(page.column(0));
+            long[] values = Labels.codes(page.column(1));
+            IntStream.range(0, keys.length).forEach(row -> codes.put(keys[row], values[row]));
+        }
+        return codes;
+    }
+
+    private List<RowBlock> pages(int tableId, Function<IndexRun, List<DataFile>> parts, List<Column> columns) {
+        return index(tableId).runs().values().stream()
+                .flatMap(run -> parts.apply(run).stream())
+                .flatMap(part ->
+                        IndexPages.pages(part, IndexPages.directoryOf(part).read(mirror.clock, mirror.objects))
+                                .stream())
+                .map(page ->
+                        IndexPages.read(page, mirror.objects.get(page.object()).orElseThrow(), page.offset(), columns))
+                .toList();
+    }
+}

@@ -1,0 +1,113 @@
+package io.tidewater.simulation.check;
+
+import com.google.common.collect.Comparators;
+import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Labels;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Compares each run of an index, as it enters the log, with the files that it names. */
+final class StoredRuns {
+    private final StoredTables stored;
+    private final Set<IndexRun> checked = new HashSet<>();
+
+    StoredRuns(StoredTables stored) {
+        this.stored = stored;
+    }
+
+    void check(MirrorState state) {
+        for (TableState table : state.tables().values()) {
+            for (TableIndex index : table.indexes().values()) {
+                for (IndexRun run : index.runs().values()) {
+                    if (index.definition().fits(table.schema()) && checked.add(run)) {
+                        String what = "run %d of %s in version %d"
+                                .formatted(
+                                        run.id(),
+                                        index.definition(),
+                                        state.version().value());
+                        checkEntries(table, index.definition(), run, what);
+                        checkOrder(run.parts(), index.definition().sortColumn(table.schema()), what);
+                        if (index.definition().isChild()) {
+                            checkLinks(table, index.definition(), run, "the links of " + what);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private void checkEntries(TableState table, IndexDefinition index, IndexRun run, String what) {
+        List<Column> held = index.heldColumns(table.schema());
+        Map<List<Long>, List<List<Optional<Value>>>> byPlace = read(run.parts(), IndexPages.entryColumns(held)).stream()
+                .collect(Collectors.groupingBy(
+                        entry -> entry.subList(held.size(), entry.size()).stream()
+                                .map(StoredTables::number)
+                                .toList(),
+                        Collectors.mapping(entry -> entry.subList(0, held.size()), Collectors.toList())));
+        for (int place = 0; place < run.fileIds().size(); place++) {
+            TargetFile file = table.files().get(run.fileIds().get(place));
+            if (file != null) {
+                List<List<Optional<Value>>> rows =
+                        stored.read(file.file(), table.schema().columns());
+                for (int row : stored.liveRows(file)) {
+                    List<Optional<Value>> values = rows.get(row);
+                    Promise.requireSameRows(
+                            byPlace.getOrDefault(List.of((long) place, (long) row), List.of()),
+                            values.get(table.schema().indexOf(index.columnId())).stream()
+                                    .map(_ -> held.stream()
+                                            .map(column ->
+                                                    values.get(table.schema().indexOf(column.id())))
+                                            .toList())
+                                    .toList(),
+                            what);
+                }
+            }
+        }
+    }
+
+    private void checkLinks(TableState table, IndexDefinition index, IndexRun run, String what) {
+        checkOrder(run.links(), Labels.LINK, what);
+        Column referring = table.schema().column(index.columnId()).orElseThrow();
+        Promise.requireSameRows(
+                pairs(read(run.links(), Labels.LINK_COLUMNS)),
+                pairs(read(run.parts(), List.of(referring, Labels.LABEL))),
+                what);
+    }
+
+    private static List<List<Long>> pairs(List<List<Optional<Value>>> rows) {
+        return rows.stream()
+                .map(row -> row.stream()
+                        .map(value -> Labels.code(value.orElseThrow()))
+                        .toList())
+                .distinct()
+                .toList();
+    }
+
+    private void checkOrder(List<DataFile> parts, Column column, String what) {
+        List<Value> values = read(parts, List.of(column)).stream()
+                .map(row -> row.getFirst().orElseThrow())
+                .toList();
+        Promise.PREFIX.require(Comparators.isInOrder(values, ValueOrder.of(column.type())), "%s is not sorted", what);
+    }
+
+    private List<List<Optional<Value>>> read(List<DataFile> parts, List<Column> columns) {
+        return parts.stream()
+                .flatMap(part -> IndexPages.pages(part, stored.read(IndexPages.directoryOf(part))).stream())
+                .flatMap(page -> stored.read(page, columns).stream())
+                .toList();
+    }
+}
