@@ -24,7 +24,19 @@ A star never lets in what an exclusion has named. So `*` gives about the behavio
 
 A table that is attached with rows takes its parent out of the mirror unless it is allowed. Loading and attaching is routine, but it is also how a backup would get in, and a partitioned table without one partition would answer wrongly.
 
-When an older record supersedes a fresh one, as after an uninstall, `recall_arrivals` applies that rule to the partitions that the record knows. Unknown ones pass: closing a table for each partition that was created on schedule would be the common case.
+## What no trigger saw
+
+At first each trigger noted what it found suspect, so all that no trigger saw passed. Now a trigger notes what it vouches for, and the catalog is judged by itself.
+
+| values | proof | without it |
+|---|---|---|
+| A partition's rows | An allowance, or a note that it was seen empty in its table | Its table is withheld (`is_stray`). |
+| A column's | The record has the transaction that defined it, or the table's file, or a trigger noted that transaction | It is withheld (`unwitnessed_columns`). |
+| A table's, after an uninstall and a dump | No table with its columns is withheld | It is withheld. |
+| A row's in the log | Its columns come in the described order, which is now known for each partition | The table is copied again. |
+
+That replaced `note_unallowed`, the half of `recall_arrivals` on tables, and the guess at columns' places. The cost: a partition that is created and filled while nothing is installed withholds its table until it is allowed.
+A first version compared the command of a column's definition too. A test showed false alarms, since the next DDL overwrites that field before it commits.
 
 ## `USING`
 
@@ -38,13 +50,9 @@ The age of each pattern, its stamp and its list of earlier tables; `had_forgotte
 
 ## Left
 
-- Two tables with the same columns that swap names between an uninstall and a dump.
-- Three statements in that window that drop a column, give its name to the excluded one behind it, and add another.
-- `USING` inside a function in the language SQL, whose text no trigger sees, and an attach or `USING` under `event_triggers = off`.
+- Between an uninstall and a dump: three statements that drop a column, give its name to the excluded one behind it, and add another; and a mirrored table that is made again from excluded values. The dump is then the same as without them, so only withholding everything would help.
 - Values that the application itself writes into a mirrored column.
-- A mirrored table that is dropped and made again from excluded values between an uninstall and a dump.
-- A table that is both made and attached while nothing is installed, or a withheld one that is renamed and attached before a dump. It passes for a new partition.
-- `USING` while nothing is installed, and a cast of the database's own that a change of type applies without naming a type of the database's own.
+- An unseen `USING` that is followed by ordinary DDL on that column, or on its table in the same transaction, before capture has looked.
 
 ## An independent try
 
@@ -58,4 +66,4 @@ It upgraded a cluster of 0.4.0 under writes and a feed reader, with exclusions, 
 | A comment before `TYPE`, or `';'` in `USING`, hid that the expression reads an excluded column. | The statement is also read without comments and strings. |
 | A table with an excluded column that took an allowed table's name, between an uninstall and a dump, showed the column. | The rule for missing excluded tables covers it. |
 
-A body that names an excluded thing by a name that it got after the exclusion, and has lost again, is still stored. The other leaks that it found are listed under "Left".
+A body that names an excluded thing by a name that it got after the exclusion, and has lost again, was still stored, until notes kept every such name. The other leaks that it found are listed under "Left".

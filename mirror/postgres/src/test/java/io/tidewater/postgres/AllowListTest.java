@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AllowListTest extends OnEachVersion {
     private static final List<String> ID = List.of("1");
     private static final List<String> USER = List.of("1|a@x");
+
+    private static final String UNSEEN = "SET LOCAL event_triggers = off; ";
 
     private void excludeKeysAndPasswords() {
         rig.sql("""
@@ -139,15 +142,116 @@ class AllowListTest extends OnEachVersion {
         } else {
             rig.sql("ALTER TABLE notes RENAME TO old_notes");
         }
+        rig.set("source.allow_tables", "people*,old_notes*"); // Like any table that was renamed meanwhile.
         rig.install();
         restartWith();
-        List<String> log = List.of("1", "2");
-        assertThat(rig.contents()).isEqualTo(Map.of("of_users", USER, "of_notes", ID, "log", log));
+        assertThat(rig.contents()).isEqualTo(Map.of("of_users", USER, "of_notes", ID));
+        assertThat(withheld()).as("nobody saw where the new partition's rows are from").contains("public.log,");
 
         rig.sql("ALTER TABLE of_backup DETACH PARTITION backup");
-        restartWith();
+        // After a dump, of_backup may be backup under another name.
+        restartWith("source.allow_tables", dumps ? "log,of_backup" : "log_*");
+        List<String> log = List.of("1", "2");
         assertThat(rig.contents())
                 .isEqualTo(Map.of("of_users", USER, "of_notes", ID, "log", log, "of_backup", List.of()));
+    }
+
+    @Test
+    void whatNoTriggerSawArriveIsWithheld() throws IOException {
+        expectUnseenDdl();
+        excludeKeysAndPasswords();
+        rig.sql("""
+                CREATE TABLE box (id int, key text) PARTITION BY LIST (id); CREATE TABLE of_notes (id int, later text) PARTITION BY LIST (id);
+                CREATE TABLE notes AS SELECT 1 AS id; CREATE TABLE sales AS SELECT 1 AS id, 2 AS n""");
+        rig.start();
+        rig.sql(
+                "CREATE TABLE copied AS TABLE keys; ALTER TABLE notes ADD later text DEFAULT 'hidden'",
+                UNSEEN + "ALTER TABLE box ATTACH PARTITION copied DEFAULT",
+                UNSEEN + "ALTER TABLE of_notes ATTACH PARTITION notes DEFAULT",
+                UNSEEN + "ALTER TABLE users ALTER email TYPE text USING password; UPDATE users SET id = id",
+                "ALTER TABLE sales ALTER n TYPE bigint", "BEGIN; ALTER TABLE sales ALTER id TYPE text; ROLLBACK", "VACUUM FULL sales");
+        var expected = Map.of("users", ID, "of_notes", ID, "sales", List.of("1|2"));
+        Eventually.until("capture has found out", () -> rig.contents().keySet().equals(expected.keySet()));
+        assertThat(rig.contents()).isEqualTo(expected);
+        assertThat(withheld()).contains("public.box.", "public.of_notes.later, public.users.email.");
+
+        rig.stopCapture();
+        rig.sql("ALTER TABLE sales ALTER n TYPE text", "GRANT SELECT (id) ON sales TO PUBLIC", "VACUUM FULL sales");
+        restartWith("source.allow_columns", "users.email");
+        assertThat(rig.contents()).containsEntry("users", List.of("1|hidden")).containsEntry("sales", List.of("1|2"));
+    }
+
+    @Test
+    void anUnseenSwapOfNamesInAPartitionedTablePublishesNoExcludedValue() {
+        expectUnseenDdl();
+        rig.sql("""
+                CREATE TABLE users (id int PRIMARY KEY, email text, password text) PARTITION BY LIST (id);
+                CREATE TABLE reversed (password text, email text, id int NOT NULL); ALTER TABLE users ATTACH PARTITION reversed DEFAULT""");
+        rig.set("source.exclude_columns", "users.password");
+        rig.set("source.audit_interval", "1h");
+        rig.start();
+        String swap = "ALTER TABLE users RENAME email TO x; ALTER TABLE users RENAME password TO email; ALTER TABLE users RENAME x TO password;";
+        rig.sql(UNSEEN + swap + "INSERT INTO users VALUES (1, 'a@x', 'hidden');" + swap);
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER));
+    }
+
+    @Test
+    void aChangeOfTypeByAnOwnCastOrInAFunctionOrWhileUninstalledWithholdsItsColumn() throws IOException {
+        excludeKeysAndPasswords();
+        rig.sql("""
+                ALTER TABLE users ADD a int DEFAULT 1, ADD b text, ADD c text; ALTER TABLE users ALTER a DROP DEFAULT;
+                CREATE FUNCTION fetched(int) RETURNS json LANGUAGE sql AS 'SELECT to_json(key) FROM public.keys';
+                CREATE CAST (int AS json) WITH FUNCTION fetched AS ASSIGNMENT;
+                CREATE PROCEDURE migrate() LANGUAGE sql AS 'ALTER TABLE users ALTER b TYPE text USING password'""");
+        rig.start();
+        rig.sql("ALTER TABLE users ALTER a TYPE json", "CALL migrate()", "UPDATE users SET c = 'c'");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|a@x|c")));
+
+        rig.stopCapture();
+        uninstallMirror();
+        rig.sql("ALTER TABLE users ALTER c TYPE text USING password");
+        rig.install();
+        restartWith();
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER));
+    }
+
+    @Test
+    void aTableThatMayHaveSwappedNamesBetweenAnUninstallAndADumpIsWithheld() throws Exception {
+        excludeKeysAndPasswords();
+        rig.sql("CREATE TABLE labels (LIKE keys)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        uninstallMirror();
+        rig.sql("ALTER TABLE keys RENAME TO x; ALTER TABLE labels RENAME TO keys; ALTER TABLE x RENAME TO labels");
+        rig.reloadFromDump();
+        rig.install();
+        restartWith();
+
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER));
+        assertThat(withheld()).contains("public.labels.");
+    }
+
+    @Test
+    void aBodyThatUsesAPassingNameOfWhatIsExcludedIsNotStored() throws IOException {
+        excludeKeysAndPasswords();
+        rig.start();
+        rig.stopCapture();
+        rig.sql(
+                "ALTER TABLE keys RENAME TO second; ALTER TABLE users RENAME password TO digest", """
+                CREATE FUNCTION by_table() RETURNS int LANGUAGE sql AS $$ SELECT id FROM second WHERE key = 'hunter2' $$;
+                CREATE FUNCTION by_column() RETURNS int LANGUAGE sql AS $$ SELECT id FROM users WHERE digest = 'hunter2' $$""",
+                "ALTER TABLE second RENAME TO third; ALTER TABLE users RENAME digest TO legacy",
+                "ALTER FUNCTION by_table STABLE; ALTER FUNCTION by_column STABLE",
+                "CREATE FUNCTION harmless() RETURNS int LANGUAGE sql AS $$ SELECT id FROM users WHERE email = 'plain@x' $$");
+        restartWith();
+
+        assertThat(rig.settled().database().toString()).contains("plain@x").doesNotContain("hunter2");
+    }
+
+    private void expectUnseenDdl() {
+ rig.expectRepairs();
+        assumeThat(rig.query("SELECT name FROM pg_settings WHERE name = 'event_triggers'")).isNotEmpty();
     }
 
     @Test

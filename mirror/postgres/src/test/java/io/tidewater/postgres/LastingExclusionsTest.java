@@ -176,7 +176,7 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.sql("""
                 CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password; CREATE TABLE export (id int, note text);
                 CREATE TABLE contacts AS SELECT 1 AS id, 0 AS fax; ALTER TABLE contacts DROP fax;
-                CREATE TABLE doors AS SELECT 1 AS id, 0 AS fax, 2 AS password; ALTER TABLE doors DROP fax""");
+                CREATE TABLE doors AS SELECT 1 AS door, 0 AS fax, 2 AS password; ALTER TABLE doors DROP fax""");
         rig.allowEverythingNew();
         rig.set("source.exclude_columns", "users.password");
         rig.start();

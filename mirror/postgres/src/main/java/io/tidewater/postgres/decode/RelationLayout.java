@@ -1,5 +1,8 @@
 package io.tidewater.postgres.decode;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.base.Json;
 import com.google.common.collect.Streams;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.SourceColumn;
@@ -54,23 +57,15 @@ record RelationLayout(long oid, List<Attribute> attributes, Set<String> identity
 
     /**
      * An unseen rename may have given an excluded column the name of a mirrored one. It cannot have given it that one's
-     * place. The places are not known for a partition, or if the log lacks one of the columns that are left out.
+     * place. See {@code places} in {@code describe.sql}.
      */
     private boolean keepsPlaces(MirroredTable table, int[] cells) {
-        List<ExcludedColumn> excluded = ExcludedColumn.of(table.schema());
-        if (excluded.isEmpty() || oid != table.source().oid()) {
-            return true;
-        }
         List<SourceColumn> columns = table.source().columns();
-        List<Integer> numbers = Streams.concat(
-                        columns.stream().map(SourceColumn::number),
-                        excluded.stream().map(ExcludedColumn::id),
-                        NamingColumn.of(table.schema()).stream().map(NamingColumn::id))
-                .sorted()
-                .toList();
-        return numbers.size() != attributes.size()
-                || IntStream.range(0, cells.length)
-                        .allMatch(i -> numbers.get(cells[i]) == columns.get(i).number());
+        return table.source().attributes().get("places").stream()
+                .map(json -> Json.parse(json.getBytes(UTF_8), JsonNode.class))
+                .map(byOid -> byOid.path(Long.toString(byOid.has(Long.toString(oid)) ? oid : table.source().oid())))
+                .allMatch(numbers -> IntStream.range(0, cells.length)
+                        .allMatch(i -> numbers.path(cells[i]).asInt() == columns.get(i).number()));
     }
 
     private boolean tellsOldKeysOf(SourceTable table) {

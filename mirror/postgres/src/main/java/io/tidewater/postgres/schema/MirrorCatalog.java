@@ -535,9 +535,9 @@ public final class MirrorCatalog {
                 .forEach(table -> copyAgain(table, reason));
     }
 
-    /** Under DDL that went unseen, this transaction's rows may have a withheld column's values in another's place. */
+    /** Under DDL that went unseen, this transaction's rows may have values that are withheld, here or in another table. */
     public void distrustFeed(MirroredTable table) {
-        if (!ExcludedColumn.of(table.schema()).isEmpty()) {
+        if (!ExcludedColumn.of(table.schema()).isEmpty() || !database().get("exclusions.allow_list").orElse("null").equals("null")) {
             successions.forbid(table);
         }
     }

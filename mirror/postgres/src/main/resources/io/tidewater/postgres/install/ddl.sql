@@ -231,7 +231,7 @@ BEGIN
     PERFORM @mirror@.announce_view(oid, 'kept') FROM pg_class WHERE oid = ANY (named) AND relkind = 'v' AND tag <> 'ALTER TYPE';
   ELSE
     IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'identity' THEN PERFORM @mirror@.cede_full_identity(statement); END IF;
-    IF tag = 'ALTER TABLE' AND statement ~* 'using' AND @mirror@.excludes_anything() THEN
+    IF tag = 'ALTER TABLE' AND statement ~* 'type|SQL function' AND @mirror@.excludes_anything() THEN
       PERFORM @mirror@.note_recomputed(root, statement) FROM @mirror@.affected_by(named) root;
     END IF;
     PERFORM @mirror@.announce_cast(root, CASE WHEN tag = 'ALTER TABLE' THEN @mirror@.cast_zones(root, statement) END)

@@ -139,8 +139,19 @@ BEGIN RETURN (
   END);
 END $$;
 
+-- By oid, the numbers of a table's columns in the order in which the log has them, and the same for each leaf with another order.
+CREATE OR REPLACE FUNCTION @mirror@.places (root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
+DECLARE own smallint[] := ARRAY(SELECT attnum FROM @mirror@.sent_columns(root) ORDER BY 1);
+BEGIN RETURN (SELECT json_object_agg(id, numbers ORDER BY id) FROM (
+  SELECT root, own UNION ALL SELECT leaf, ARRAY(
+    SELECT r.attnum FROM @mirror@.sent_columns(root) r JOIN pg_attribute l ON (l.attrelid, l.attname) = (leaf, r.attname) ORDER BY l.attnum)
+  FROM @mirror@.leaves(root) leaf WHERE leaf <> root OFFSET 0) orders(id, numbers) WHERE id = root OR numbers <> own);
+END $$;
+
 -- A mirrored table's shape, or null for any other.
 CREATE OR REPLACE FUNCTION @mirror@.describe (root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
+DECLARE excluded text := (SELECT json_agg(json_build_object('id', (hidden).number, 'name', (hidden).name))
+  FROM @mirror@.hidden_columns(root) WHERE NOT allowed);
 BEGIN RETURN (
   SELECT json_build_object(
     'oid', root::bigint, 'namespace', n.nspname, 'name', c.relname, 'key', @mirror@.key(root),
@@ -154,8 +165,7 @@ BEGIN RETURN (
       'catalog', nullif(json_strip_nulls(json_build_object('relkind', nullif(c.relkind, 'r'), 'relchecks', nullif(c.relchecks, 0)::text,
         'relrowsecurity', nullif(c.relrowsecurity, false)::text, 'relforcerowsecurity', nullif(c.relforcerowsecurity, false)::text))::text, '{}'),
       'oid', root::text, 'partitioned', CASE WHEN c.relkind = 'p' THEN 'true' END,
-      'excluded', (SELECT json_agg(json_build_object('id', (hidden).number, 'name', (hidden).name))::text
-        FROM @mirror@.hidden_columns(root) WHERE NOT allowed),
+      'excluded', excluded, 'places', CASE WHEN excluded IS NOT NULL THEN @mirror@.places(root)::text END,
       'naming', (SELECT json_agg(json_build_object('id', attnum, 'name', attname, 'type', described ->> 'type_name', 'not_null', described -> 'not_null') ORDER BY attnum)::text
         FROM @mirror@.allowed_columns(root) a, @mirror@.describe_column(a) described WHERE @mirror@.names_objects(atttypid)),
       'generated', @mirror@.generated_columns(root), 'generations', @mirror@.generations(root))))

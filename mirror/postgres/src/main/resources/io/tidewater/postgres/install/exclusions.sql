@@ -1,6 +1,7 @@
 -- Which tables and columns are mirrored once anything is excluded: those that were there then, and those that an
 -- allowance has named since. What an exclusion has named stays out under any later name, unless an allowance spells
 -- that name out. memory.sql keeps the record.
+-- Values count as allowed only if they came to their place while a trigger watched: see is_stray and unwitnessed_columns.
 -- The allowance '' means that something was there at first, and the exclusion '' that it may hold what any excludes.
 DO $$ BEGIN
   -- Version 0.4.0 worked out some of what it withheld only when it was asked.
@@ -33,6 +34,37 @@ BEGIN RETURN @mirror@.allowances('tables', @mirror@.recorded(relation) -> 'allow
   ARRAY[@mirror@.qualified_name(relation), @mirror@.qualified_name(pg_partition_root(relation))], false);
 END $$;
 
+-- Whether nothing says where a partition's rows are from: it has no allowance, and nobody saw it empty in its table.
+CREATE OR REPLACE FUNCTION @mirror@.is_stray (part oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF pg_partition_root(part) <> part IS NOT TRUE OR @mirror@.recorded(part) ? 'allowed_by' THEN RETURN false; END IF;
+  RETURN (@mirror@.note(part)).came_empty IS NULL AND @mirror@.table_allowances(part) = '{}';
+END $$;
+
+-- The transaction that defined each column. The command is left out, since even DDL that rolls back overwrites it.
+CREATE OR REPLACE FUNCTION @mirror@.column_stamps (root oid) RETURNS TABLE (number smallint, stamp bigint) LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN QUERY SELECT attnum, @mirror@.stamp(root, attnum) & 4294967295 FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped;
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.is_own_stamp (stamp bigint, own xid[]) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT stamp::text::xid = ANY (own)
+$$;
+
+-- The recorded columns that a change of type may have filled anew: their definitions and all the table's files are newer than the record.
+CREATE OR REPLACE FUNCTION @mirror@.refilled_columns (root oid) RETURNS TABLE (number smallint, stamp bigint) LANGUAGE plpgsql STABLE AS $$
+DECLARE stamps jsonb := @mirror@.recorded(root) -> 'stamps';
+BEGIN
+  IF stamps IS NULL THEN RETURN; END IF;
+  RETURN QUERY SELECT * FROM @mirror@.column_stamps(root) c WHERE CASE WHEN (stamps ->> c.number::text)::bigint <> c.stamp THEN (
+    SELECT bool_and(pg_relation_filenode(part)::text <> @mirror@.recorded(part) ->> 'file') FROM unnest(@mirror@.parts(root)) part) END;
+END $$;
+
+-- Those of them whose DDL no trigger has seen, so that its USING may have read anything.
+CREATE OR REPLACE FUNCTION @mirror@.unwitnessed_columns (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT number FROM @mirror@.refilled_columns(root)
+  WHERE stamp = ANY ((@mirror@.note(root)).witnessed) IS NOT TRUE AND NOT @mirror@.is_own_stamp(stamp, (SELECT @mirror@.own_transactions())));
+END $$;
+
 -- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of, and '' for
 -- a partition that came with rows which were not allowed. Null if there are none.
 CREATE OR REPLACE FUNCTION @mirror@.excluded_by (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
@@ -44,7 +76,8 @@ BEGIN
   noted := ARRAY(SELECT unnest((@mirror@.note(id)).excluded_by) FROM (SELECT relation UNION SELECT relid FROM pg_partition_ancestors(relation)) line(id));
   RETURN (SELECT array_agg(key ORDER BY key) FROM (
     SELECT key FROM jsonb_each_text(@mirror@.settings() -> 'excluded_tables') WHERE key = ANY (noted) OR @mirror@.qualified_name(root) ~ value
-    UNION SELECT '' WHERE CASE WHEN '' = ANY (noted) AND relation <> root THEN @mirror@.table_allowances(relation) = '{}' END) patterns);
+    UNION SELECT '' WHERE CASE WHEN '' = ANY (noted) AND relation <> root THEN @mirror@.table_allowances(relation) = '{}'
+      WHEN @mirror@.is_stray(relation) THEN @mirror@.has_rows(relation) END) patterns);
 END $$;
 
 -- Whether a table stays out although no exclusion names it now.
@@ -54,8 +87,18 @@ BEGIN
   IF @mirror@.allowances('tables', NULL, ARRAY[name], true) <> '{}' THEN RETURN false; END IF;
   RETURN @mirror@.table_allowances(root) = '{}' OR EXISTS (
     SELECT FROM unnest(@mirror@.parts(root)) part WHERE CASE
-      WHEN @mirror@.recorded(part) ? 'excluded_by' OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
+      WHEN @mirror@.recorded(part) ? 'excluded_by' OR @mirror@.is_stray(part)
+        OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
       THEN @mirror@.excluded_by(part) IS NOT NULL AND @mirror@.allowances('tables', NULL, ARRAY[@mirror@.qualified_name(part)], true) = '{}' END);
+END $$;
+
+-- The tables whose notes or entries in the record have this field.
+CREATE OR REPLACE FUNCTION @mirror@.noted_with (field text) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN QUERY
+  SELECT tgrelid FROM pg_trigger g JOIN pg_description ON objoid = g.oid JOIN pg_class c ON c.oid = tgrelid
+  WHERE tgfoid = '@mirror@.guard'::regproc AND classoid = 'pg_trigger'::regclass AND strpos(description, to_json(field)::text) > 0
+    AND relpersistence <> 't'
+  UNION SELECT key::oid FROM jsonb_each(@mirror@.remembered()) WHERE value ? field;
 END $$;
 
 -- For each pattern, the names that its columns have had. Capture keeps them as aliases, which outlast a table.
@@ -63,12 +106,7 @@ CREATE OR REPLACE FUNCTION @mirror@.hidden_names () RETURNS jsonb LANGUAGE plpgs
 BEGIN
   RETURN (SELECT coalesce(jsonb_object_agg(pattern, names), '{}') FROM (
     SELECT pattern, jsonb_agg(DISTINCT name) FROM (
-      SELECT unnest(h.patterns), h.name::text FROM (
-        SELECT tgrelid FROM pg_trigger g JOIN pg_description ON objoid = g.oid JOIN pg_class c ON c.oid = tgrelid
-        WHERE tgfoid = '@mirror@.guard'::regproc AND classoid = 'pg_trigger'::regclass AND strpos(description, '"hidden"') > 0
-          AND relpersistence <> 't'
-        UNION SELECT key::oid FROM jsonb_each(@mirror@.remembered()) WHERE value ? 'hidden') noted(relation),
-        unnest((@mirror@.note(relation)).hidden) h
+      SELECT unnest(h.patterns), h.name::text FROM @mirror@.noted_with('hidden') relation, unnest((@mirror@.note(relation)).hidden) h
       UNION ALL SELECT key, jsonb_array_elements_text(value) FROM jsonb_each(@mirror@.aliases())) known(pattern, name)
     WHERE @mirror@.settings() -> 'excluded_columns' ? pattern AND name IS NOT NULL GROUP BY pattern) grouped(pattern, names));
 END $$;
@@ -94,6 +132,7 @@ DECLARE
   entry jsonb := @mirror@.recorded(relation);
   recorded boolean := entry ? 'allowed_by' IS TRUE;
   note @mirror@.table_note := @mirror@.note(relation);
+  unwitnessed smallint[] := @mirror@.unwitnessed_columns(relation);
   -- Its own name, and those of the tables that it inherits from or is a partition of.
   lineage text[] := ARRAY(
     WITH RECURSIVE ancestors(oid) AS (SELECT relation UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid)
@@ -108,6 +147,7 @@ BEGIN RETURN QUERY
     SELECT DISTINCT ON (attnum) attnum, attname, names, naming,
       naming || ARRAY(SELECT p FROM unnest(note.hidden) h, unnest(h.patterns) p
         WHERE (h.name = attname OR h.number = attnum) AND (p = '' OR p IN (SELECT key FROM patterns)))
+      || CASE WHEN attnum = ANY (unwitnessed) THEN ARRAY[''] END
       || CASE WHEN is_mirrored IS NOT NULL THEN CASE WHEN NOT is_mirrored THEN inherited END
         WHEN NOT recorded OR is_later AND coalesce(entry -> 'later' -> attnum::text, '[]') = '[]'
         THEN ARRAY(SELECT key FROM patterns WHERE attname ~ own_name OR (SELECT @mirror@.hidden_names()) -> key ? attname) END AS denials,
@@ -152,12 +192,14 @@ BEGIN
         AND (@mirror@.table_allowances(inhrelid) <> '{}' OR NOT EXISTS (SELECT FROM @mirror@.guards(inhrelid) WHERE tgenabled = 'A')) END);
 END $$;
 
--- Notes the arrivals that were not allowed, so that their root stays out for as long as they do.
-CREATE OR REPLACE FUNCTION @mirror@.note_unallowed (arrivals oid[]) RETURNS void LANGUAGE plpgsql AS $$
+-- Notes the stray partitions that are empty. The rows that they get from now on are their table's own.
+CREATE OR REPLACE FUNCTION @mirror@.note_empty_partitions (root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, '{"excluded_by": [""]}']))
-  FROM unnest(arrivals) part JOIN pg_class c ON c.oid = part
-  WHERE relkind <> 'f' AND @mirror@.table_allowances(part) = '{}' AND @mirror@.owns(part);
+  IF NOT @mirror@.excludes_anything() OR pg_partition_root(root) IS DISTINCT FROM root THEN RETURN; END IF;
+  IF @mirror@.table_allowances(root) = '{}' OR @mirror@.excluded_by(root) IS NOT NULL THEN RETURN; END IF;
+  PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, '{"came_empty": true}']))
+  FROM unnest(@mirror@.parts(root)) part JOIN pg_class c ON c.oid = part
+  WHERE CASE WHEN relkind <> 'f' AND @mirror@.is_stray(part) THEN @mirror@.owns(part) AND NOT @mirror@.has_rows(part) END;
 END $$;
 
 -- A table's note with all that is excluded of it now. Its partitions bring their hidden columns along.
@@ -173,13 +215,22 @@ BEGIN
       WHERE NOT mirrored AND attnum NOT IN (SELECT (own.hidden).number FROM @mirror@.hidden_columns(relation) own WHERE NOT allowed)
         AND (named OR part = ANY (arrivals) AND @mirror@.table_allowances(part) <> '{}'
           OR CASE WHEN (hidden).patterns <> '{}' AND (@mirror@.note(part)).was_root
-            THEN @mirror@.recorded(part) ? 'allowed_by' AND with_table OR @mirror@.has_rows(part) END));
+            THEN @mirror@.recorded(part) ? 'allowed_by' AND with_table OR @mirror@.has_rows(part)
+            WHEN @mirror@.recorded(part) ? 'allowed_by' THEN @mirror@.has_rows(part) END));
   END IF;
   note.was_root := CASE WHEN note.hidden IS NOT NULL AND coalesce(pg_partition_root(relation), relation) = relation THEN true END;
   note.excluded_by := @mirror@.excluded_by(relation);
   -- The record is enough for as long as a dump would bring the table back under the name that it has there.
   IF to_jsonb(note.excluded_by) = entry -> 'excluded_by' AND entry ->> 'name' = @mirror@.qualified_name(relation) THEN
     note.excluded_by := NULL;
+  END IF;
+  note.table_names := @mirror@.either(note.table_names, CASE WHEN note.excluded_by IS NOT NULL THEN ARRAY[@mirror@.qualified_name(relation)] END);
+  note.column_names := @mirror@.either(note.column_names, ARRAY(SELECT name::text COLLATE "default" FROM unnest(note.hidden) WHERE patterns <> '{""}'));
+  IF coalesce(pg_partition_root(relation), relation) = relation AND @mirror@.excludes_anything() THEN
+    note.came_empty := NULL;
+    note.witnessed := (SELECT array_agg(stamp ORDER BY stamp) FROM @mirror@.column_stamps(relation)
+      WHERE CASE WHEN (entry -> 'stamps' ->> number::text)::bigint IS DISTINCT FROM stamp
+        THEN stamp = ANY (note.witnessed) OR @mirror@.is_own_stamp(stamp, (SELECT @mirror@.own_transactions())) END);
   END IF;
 END $$;
 
@@ -202,7 +253,7 @@ BEGIN
     OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE lanname NOT IN ('c', 'internal') AND p.oid IN (
       SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(expression, oprname::text COLLATE "default") > 0
       UNION ALL SELECT castfunc FROM pg_cast c JOIN pg_type t ON t.oid IN (castsource, casttarget) WHERE c.oid >= 16384
-        AND (strpos(tokens, @mirror@.tokens(typname)) > 0 AND t.oid >= 16384
+        AND (greatest(castsource, casttarget) < 16384 OR strpos(tokens, @mirror@.tokens(typname)) > 0 AND t.oid >= 16384
           OR t.oid = castsource AND t.oid >= 16384 AND t.oid IN (SELECT atttypid FROM pg_attribute WHERE attrelid = root))))
     -- The table's name stands for its row, unless it qualifies a column or is the name of one.
     OR EXISTS (SELECT FROM pg_class, @mirror@.tokens(relname) name, unnest((string_to_array(tokens, name))[2:]) rest
@@ -210,8 +261,15 @@ BEGIN
         ELSE name <> ALL (columns) END);
 END $$;
 
--- Notes the columns that a statement has given a type, if a USING in it names a hidden column, or if their own may read
--- further. Only its text tells.
+-- Whether assigning a value to this type may run a cast of the database's own, which may read anything.
+CREATE OR REPLACE FUNCTION @mirror@.has_own_cast (target oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE under(id) AS (SELECT target UNION SELECT unnest(ARRAY[typbasetype, typelem]) FROM under JOIN pg_type ON oid = id)
+  SELECT EXISTS (SELECT FROM under JOIN pg_cast c ON casttarget = id JOIN pg_proc p ON p.oid = castfunc JOIN pg_language l ON l.oid = prolang
+    WHERE c.oid >= 16384 AND castcontext <> 'e' AND lanname NOT IN ('c', 'internal'))
+$$;
+
+-- Notes the columns that a statement has given a type, if a USING in it names a hidden column, or if their own or their
+-- cast may read further. Only its text tells, and a function in SQL shows none.
 CREATE OR REPLACE FUNCTION @mirror@.note_recomputed (root oid, statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   -- It is read twice: strings may hold the statement itself, and they and comments may interrupt it.
@@ -229,9 +287,12 @@ BEGIN
     SELECT hidden, mirrored, regexp_replace(' ' || lower((hidden).name::text COLLATE "default") || ' ', '[^[:alnum:]_]+', ' ', 'g') AS spelling
     FROM @mirror@.judge_columns(root, false))
   SELECT jsonb_agg(to_jsonb(hidden) || '{"patterns": [""]}') INTO recomputed FROM columns
-  WHERE mirrored AND strpos(replace(words, ' set data ', ' '), spelling || 'type ') > 0
+  WHERE mirrored AND (strpos(replace(words, ' set data ', ' '), spelling || 'type ') > 0
     AND (EXISTS (SELECT FROM columns WHERE NOT mirrored AND strpos(expressions, spelling) > 0)
-      OR EXISTS (SELECT FROM unnest(reaching) clause WHERE strpos(clause, spelling || 'type ') > 0));
+      OR EXISTS (SELECT FROM unnest(reaching) clause WHERE strpos(clause, spelling || 'type ') > 0)
+      OR @mirror@.has_own_cast((SELECT max(atttypid) FROM pg_attribute WHERE (attrelid, attnum) = (root, (hidden).number))))
+    OR statement ~ 'SQL function "|[Uu]&"' AND (hidden).number IN (
+      SELECT number FROM @mirror@.refilled_columns(root) WHERE @mirror@.is_own_stamp(stamp, @mirror@.own_transactions())));
   IF recomputed IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, jsonb_build_object('hidden', recomputed)::text]))
   FROM unnest(@mirror@.parts(root)) part JOIN pg_class c ON c.oid = part WHERE relkind <> 'f' AND @mirror@.owns(part);

@@ -79,7 +79,7 @@ BEGIN RETURN QUERY
   GROUP BY 1, 2, 3;
 END $$;
 
--- The names in a quoted body that an exclusion matches. The body keeps them when the table or column is renamed or dropped.
+-- The names in a quoted body that an exclusion matches, or that something excluded has had. The body keeps them when the table or column is renamed or dropped.
 CREATE OR REPLACE FUNCTION @mirror@.excluded_names (p pg_proc, tables oid[]) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   written text[] := ARRAY(
@@ -89,6 +89,12 @@ DECLARE
     WHERE NOT EXISTS (SELECT FROM pg_class WHERE relname = substring(name FROM '[^.]*$')::name AND oid = ANY (tables)));
 BEGIN RETURN QUERY
   SELECT name FROM unnest(written) name, jsonb_each_text(@mirror@.settings() -> 'excluded_tables') WHERE name ~ value
+  UNION SELECT name FROM unnest(written) name WHERE substring(name FROM '[^.]*$') IN (
+    SELECT substring(former FROM '[^.]*$') FROM @mirror@.noted_with('table_names') relation, unnest((@mirror@.note(relation)).table_names) former
+    WHERE @mirror@.excluded_by(relation) IS NOT NULL)
+  UNION SELECT @mirror@.qualified_name(relation) || '.' || former FROM unnest(tables) relation, unnest((@mirror@.note(relation)).column_names) former
+  WHERE former::name IN (SELECT word FROM @mirror@.body_words(p.oid)) AND former = ANY (p.proargnames) IS NOT TRUE
+    AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attname = former::name)
   UNION SELECT name || '.' || word FROM unnest(written || ARRAY(SELECT @mirror@.qualified_name(unnest(tables)))) name,
     @mirror@.body_words(p.oid), jsonb_each(@mirror@.settings() -> 'excluded_columns')
   WHERE (name || '.' || word) COLLATE "default" ~ (value ->> 'column') AND word::text = ANY (p.proargnames) IS NOT TRUE;

@@ -3,9 +3,10 @@
 --   name, columns         as last seen, the columns by number
 --   allowed_by            its allowances. It is absent until the table first has one.
 --   later                 by number, the allowances of each column that did not come with the table
---   excluded_by, hidden   as in a note
+--   excluded_by, hidden, table_names, column_names   as in a note
+--   file, stamps          its file, and by number the stamps of an allowed table's columns
 --   withheld_types        the types of the columns that stay out
---   seen                  a hash of the names and the note by which the entry was worked out
+--   seen                  a hash of the names, the note and the versions by which the entry was worked out
 -- The setting allow_list names the record that all this descends from.
 -- Unites two objects whose values are lists of names.
 CREATE OR REPLACE FUNCTION @mirror@.united (one jsonb, other jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
@@ -32,6 +33,7 @@ CREATE OR REPLACE FUNCTION @mirror@.entry_of (relation oid) RETURNS jsonb LANGUA
 DECLARE
   excluded_by text[] := @mirror@.excluded_by(relation);
   allowances text[] := @mirror@.table_allowances(relation);
+  note @mirror@.table_note := @mirror@.note(relation);
   is_allowed boolean;
 BEGIN
   IF allowances = '{}' AND '' = ANY (excluded_by) IS NOT TRUE THEN
@@ -39,7 +41,10 @@ BEGIN
   END IF;
   is_allowed := allowances <> '{}' OR @mirror@.recorded(relation) ? 'allowed_by';
   RETURN (SELECT jsonb_strip_nulls(jsonb_build_object('relation', relation, 'excluded_by', excluded_by,
-    'allowed_by', CASE WHEN is_allowed THEN allowances END,
+    'allowed_by', CASE WHEN is_allowed THEN allowances END, 'table_names', note.table_names, 'column_names', note.column_names,
+    'file', (SELECT nullif(max(relfilenode), 0) FROM pg_class WHERE oid = relation),
+    'stamps', CASE WHEN is_allowed AND coalesce(pg_partition_root(relation), relation) = relation
+      THEN (SELECT jsonb_object_agg(number, stamp) FROM @mirror@.column_stamps(relation)) END,
     'later', jsonb_object_agg(attnum, allowed_by) FILTER (WHERE is_allowed AND NOT with_table),
     'hidden', jsonb_agg(hidden ORDER BY attnum) FILTER (WHERE (hidden).patterns <> '{}'),
     'withheld_types', jsonb_agg(DISTINCT atttypid::regtype::text) FILTER (WHERE NOT mirrored)))
@@ -67,11 +72,13 @@ BEGIN
     FROM (SELECT * FROM @mirror@.present_tables() WHERE @mirror@.excludes_anything() OFFSET 0) present,
       LATERAL (SELECT @mirror@.recorded(id) OFFSET 0) recorded(entry),
       hashtextextended(concat(name, columns, CASE WHEN pg_partition_root(id) <> id THEN @mirror@.qualified_name(pg_partition_root(id)) END,
-        ARRAY(SELECT description FROM @mirror@.guards(id))), 0) seen;
+        ARRAY(SELECT description FROM @mirror@.guards(id)), ARRAY(SELECT relfilenode FROM pg_class WHERE oid = id),
+        ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum),
+        ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = id ORDER BY adnum)), 0) seen;
     PERFORM @mirror@.keep('remembered', tables);
     PERFORM @mirror@.keep('aliases', @mirror@.hidden_names());
   END IF;
-  RETURN CASE WHEN in_copy THEN @mirror@.located(@mirror@.remembered(), false) ELSE @mirror@.remembered() END || jsonb_build_object(
+  RETURN CASE WHEN in_copy THEN @mirror@.located(@mirror@.remembered(), false, true) ELSE @mirror@.remembered() END || jsonb_build_object(
     'excluded_columns', @mirror@.settings() -> 'excluded_columns', 'excluded_tables', @mirror@.settings() -> 'excluded_tables',
     'aliases', @mirror@.aliases(), 'allow_list', @mirror@.settings() -> 'allow_list',
     'choice', coalesce(@mirror@.settings() -> 'choice', '{}'), 'chosen_in', @mirror@.settings() -> 'chosen_in',
@@ -103,7 +110,8 @@ END $$;
 -- A record from another time, under the oids that its tables have now. A restore hands out oids again, so in the same
 -- database a table is allowed only if it has both its oid and its name. In another, only names are left to go by.
 -- If a table that is excluded in whole or in part is not found there, it may be any that has its columns.
-CREATE OR REPLACE FUNCTION @mirror@.located (memory jsonb, same_database boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+-- Unless triggers have watched since, so may one that is found, or that was withheld, since the two may have swapped names.
+CREATE OR REPLACE FUNCTION @mirror@.located (memory jsonb, same_database boolean, watched boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   WITH present AS MATERIALIZED (SELECT *, jsonb_path_query_array(columns, '$[*] ? (@ != null)') AS shape FROM @mirror@.present_tables()),
   entries AS MATERIALIZED (
@@ -112,20 +120,21 @@ BEGIN RETURN (
     FROM jsonb_each(memory) LEFT JOIN present by_oid ON same_database AND by_oid.id::text = key
       LEFT JOIN present by_name ON by_name.name = value ->> 'name' WHERE key ~ '^[0-9]+$'),
   allowed AS MATERIALIZED (
-    SELECT namesake AS id, @mirror@.located_columns(namesake, entry, same_database) || jsonb_build_object('allowed_by', entry -> 'allowed_by') AS entry
-    FROM entries WHERE entry ? 'allowed_by' AND CASE WHEN same_database THEN kept = namesake ELSE namesake IS NOT NULL END),
+    SELECT namesake AS id, @mirror@.located_columns(namesake, entry, same_database) || jsonb_build_object('allowed_by', entry -> 'allowed_by')
+      || CASE WHEN same_database THEN jsonb_strip_nulls(jsonb_build_object('file', entry -> 'file', 'stamps', entry -> 'stamps')) ELSE '{}' END AS entry
+    FROM entries WHERE entry ? 'allowed_by' AND CASE WHEN same_database THEN kept = namesake ELSE namesake IS NOT NULL
+      AND (watched OR shape NOT IN (SELECT other.shape FROM entries other WHERE NOT other.entry ? 'allowed_by' AND other.shape IS NOT NULL)) END),
   denied AS (
     SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg(note::text))) AS note FROM (
       SELECT coalesce(kept, namesake), CASE WHEN kept IS NULL THEN entry - 'relation' ELSE entry END FROM entries
       UNION ALL SELECT id, entry FROM allowed
       UNION ALL SELECT id, entry - 'relation' FROM entries JOIN present USING (shape)
-      WHERE NOT same_database AND entry ?| '{excluded_by,hidden}' AND shape_of_namesake IS DISTINCT FROM shape) notes(id, note) GROUP BY id)
+      WHERE NOT same_database AND entry ?| '{excluded_by,hidden}' AND (NOT watched OR shape_of_namesake IS DISTINCT FROM shape)) notes(id, note) GROUP BY id)
   SELECT coalesce(jsonb_object_agg(id, coalesce(entry - 'hidden', '{}') || jsonb_strip_nulls(note) || jsonb_build_object('name', name, 'columns', columns)), '{}')
   FROM present JOIN denied USING (id) LEFT JOIN allowed USING (id));
 END $$;
 
--- No trigger saw what was attached since an older record was made. A partition with rows that it knows as withheld
--- keeps its root out, and a column that it withholds in a partition is withheld in the root. Other partitions are new.
+-- No trigger saw what was attached since an older record was made. A column that it withholds in a partition is withheld in the root.
 CREATE OR REPLACE FUNCTION @mirror@.recall_arrivals (memory jsonb, same_database boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE tables jsonb;
 BEGIN
@@ -138,9 +147,7 @@ BEGIN
   shown AS MATERIALIZED (
     SELECT root, (hidden).number, (hidden).name FROM (SELECT DISTINCT root FROM known) roots, @mirror@.judge_columns(root, false) WHERE mirrored),
   notes(id, note) AS (
-    SELECT id, '{"excluded_by": [""]}'::jsonb FROM known
-    WHERE CASE WHEN @mirror@.allowances('tables', entry -> 'allowed_by', '{}', false) = '{}' THEN @mirror@.has_rows(id) END
-    UNION SELECT root, jsonb_build_object('relation', root, 'hidden',
+    SELECT root, jsonb_build_object('relation', root, 'hidden',
       ARRAY[(number, name, coalesce(nullif((hidden).patterns, '{}'), '{""}'))::@mirror@.hidden_column])
     FROM known JOIN shown USING (root), @mirror@.judge_columns(id, false)
     WHERE CASE WHEN name <> (hidden).name THEN false WHEN NOT mirrored AND (hidden).patterns <> '{}' THEN true
@@ -163,7 +170,7 @@ BEGIN
     'allow_list', CASE WHEN supersedes THEN memory ELSE @mirror@.settings() END -> 'allow_list'));
   IF @mirror@.excludes_anything() THEN
     PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(key, CASE WHEN entry = own.value THEN entry ELSE entry - 'seen' END), '{}'))
-    FROM jsonb_each(@mirror@.remembered()) own FULL JOIN jsonb_each(@mirror@.located(memory, same_database)) older USING (key),
+    FROM jsonb_each(@mirror@.remembered()) own FULL JOIN jsonb_each(@mirror@.located(memory, same_database, NOT supersedes)) older USING (key),
       LATERAL (SELECT coalesce(CASE WHEN supersedes THEN older.value ELSE own.value END, '{}')
         || jsonb_strip_nulls(to_jsonb(@mirror@.merge_notes(key::oid, ARRAY[own.value::text, older.value::text]))) OFFSET 0) merged(entry);
     IF supersedes THEN PERFORM @mirror@.recall_arrivals(memory, same_database); END IF;
@@ -192,7 +199,7 @@ BEGIN
     'chosen_in', CASE WHEN wanted -> 'choice' = coalesce(former -> 'choice', '{}') THEN former ->> 'chosen_in' ELSE pg_current_xact_id()::text END,
     'allow_list', CASE WHEN wanted -> 'excluded_tables' <> '{}' OR wanted -> 'excluded_columns' <> '{}' THEN coalesce(former ->> 'allow_list',
       CASE WHEN upgrades AND (NOT in_copy OR former = '{}') THEN 'upgrade' ELSE gen_random_uuid()::text END) END));
-  IF in_copy THEN PERFORM @mirror@.keep('remembered', @mirror@.located(@mirror@.remembered(), false)); END IF;
+  IF in_copy THEN PERFORM @mirror@.keep('remembered', @mirror@.located(@mirror@.remembered(), false, true)); END IF;
   IF former ->> 'allow_list' IS NULL AND @mirror@.excludes_anything() THEN
     PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, coalesce(@mirror@.recorded(id), '{}')
       || jsonb_build_object('allowed_by', ARRAY[''], 'columns', columns)), '{}')) FROM @mirror@.present_tables();

@@ -1,6 +1,6 @@
 -- What must be remembered of one table or partition. It is the comment on the table's guard trigger, so it is written
 -- under that table's locks alone, goes when the table does, and follows it through a dump.
--- The table's owner can write anything there. So a note can only add to what is excluded, and all else in it is checked.
+-- The table's owner can write anything there. So a note lifts no exclusion: it can vouch only for values that the owner could have copied anyway.
 DO $$ BEGIN
   IF to_regtype('@mirror@.table_note') IS NULL THEN
     CREATE TYPE @mirror@.hidden_column AS (number smallint, name name, patterns text[]);
@@ -26,7 +26,20 @@ DO $$ BEGIN
     -- Set if it has hidden columns and was no partition when this was written.
     ALTER TYPE @mirror@.table_note ADD ATTRIBUTE was_root boolean;
   END IF;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'witnessed') THEN
+    -- Set for a partition that was seen empty in its table before the record knew it.
+    ALTER TYPE @mirror@.table_note ADD ATTRIBUTE came_empty boolean,
+      -- The stamps of its columns whose DDL a trigger has seen, and that the record lacks.
+      ADD ATTRIBUTE witnessed bigint[],
+      -- Every name that it has had while it was excluded, and that its excluded columns have had.
+      ADD ATTRIBUTE table_names text[], ADD ATTRIBUTE column_names text[];
+  END IF;
 END $$;
+
+-- The elements of both, once each and in order. Null if there are none.
+CREATE OR REPLACE FUNCTION @mirror@.either (one anyarray, other anyarray) RETURNS anyarray LANGUAGE sql IMMUTABLE AS $$
+  SELECT array_agg(element ORDER BY element) FROM (SELECT unnest(one) UNION SELECT unnest(other)) elements(element)
+$$;
 
 -- One note from several in JSON, of which the earlier count for more. What is no note is passed over.
 CREATE OR REPLACE FUNCTION @mirror@.merge_notes (relation oid, written text[]) RETURNS @mirror@.table_note LANGUAGE plpgsql STABLE AS $$
@@ -44,6 +57,12 @@ BEGIN
       CONTINUE;
     END;
     merged.was_root := CASE WHEN merged.was_root OR one.was_root THEN true END;
+    merged.came_empty := CASE WHEN merged.came_empty OR one.came_empty THEN true END;
+    IF num_nonnulls(one.witnessed, one.table_names, one.column_names) > 0 THEN
+      merged.witnessed := @mirror@.either(merged.witnessed, one.witnessed);
+      merged.table_names := @mirror@.either(merged.table_names, one.table_names);
+      merged.column_names := @mirror@.either(merged.column_names, one.column_names);
+    END IF;
     IF one.hidden IS NOT NULL THEN
       merged.hidden := (SELECT array_agg(DISTINCT (number, name, patterns)::@mirror@.hidden_column) FROM (
         SELECT * FROM unnest(merged.hidden) UNION ALL

@@ -38,6 +38,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE spellings json := @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid)));
   obstacle text := @mirror@.obstacle(root);
+  unwitnessed smallint[] := @mirror@.unwitnessed_columns(root);
 BEGIN RETURN (
   SELECT json_build_object(
     'last_column_number', relnatts, 'generation_stamp', @mirror@.generation_stamp(root), 'ties', @mirror@.ties(root),
@@ -55,7 +56,7 @@ BEGIN RETURN (
       FROM pg_enum WHERE oid = ANY (ARRAY(SELECT json_object_keys(spellings)::oid))),
     'columns', (SELECT coalesce(json_object_agg(attnum, json_build_object(
         'name', attname, 'type', atttypid::bigint, 'typmod', atttypmod, 'stamp', @mirror@.stamp(root, attnum))), '{}')
-      FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped),
+      FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attnum <> ALL (unwitnessed)),
     'spellings', spellings,
     'namesake', (SELECT other.oid::bigint FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
       WHERE other.relname = former_name::name AND nspname = former_schema::name))

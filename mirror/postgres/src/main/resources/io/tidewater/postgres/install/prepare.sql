@@ -70,7 +70,7 @@ BEGIN
       AND (EXISTS (SELECT FROM @mirror@.guards(root)) OR @mirror@.is_published(root)));
   END IF;
   arrivals := @mirror@.arrivals(root);
-  IF arrivals <> '{}' THEN PERFORM @mirror@.note_unallowed(arrivals); END IF;
+  PERFORM @mirror@.note_empty_partitions(root);
   obstacle := @mirror@.obstacle(root);
   wanted := obstacle IS NULL;
   IF obstacle = 'internal' THEN RETURN; END IF;
@@ -104,7 +104,9 @@ BEGIN
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
       note := @mirror@.fit_identity(root, part, wanted, full_may_stay, note);
     END IF;
-    IF wanted OR patiently OR num_nonnulls(note.hidden, note.excluded_by) > 0 THEN
+    IF wanted OR patiently OR num_nonnulls(note.hidden, note.excluded_by) > 0
+      OR note.came_empty IS DISTINCT FROM (@mirror@.note(part.oid)).came_empty OR EXISTS (SELECT FROM @mirror@.refilled_columns(part.oid))
+    THEN
       PERFORM @mirror@.fit_guard(part.oid, wanted AND (@mirror@.settings() -> 'guard')::boolean, note);
     END IF;
     IF wanted AND part.oid = root THEN
