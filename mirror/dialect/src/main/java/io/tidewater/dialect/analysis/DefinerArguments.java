@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * No argument may fail within the body of a {@code SECURITY DEFINER} function, or the error would tell that a hidden row came
- * that far. What is known early is computed before the query runs, and anything else that can fail is refused.
+ * that far. What is known early is computed before the query runs, and anything else that can fail is refused. A policy has it computed
+ * beside the call instead, so that it fails whatever rows the body meets.
  */
 final class DefinerArguments extends PlanMapper {
     private DefinerArguments() {}
@@ -29,9 +30,24 @@ final class DefinerArguments extends PlanMapper {
                 .toList());
     }
 
+    static boolean mayFail(Invocation call) {
+        return call.arguments().stream().anyMatch(DefinerArguments::canFail);
+    }
+
+    /** The call's value, behind a test that never holds but computes each argument that can fail. */
+    static Expr afterArguments(Invocation call, Expr value) {
+        List<Expr> never = call.arguments().stream()
+                .filter(DefinerArguments::canFail)
+                .map(Core::isNull)
+                .map(isNull -> Core.and(List.of(isNull, Core.not(isNull))))
+                .toList();
+        return never.isEmpty() || !value.contains(Expr.Subquery.class::isInstance)
+                ? value : Core.when(Core.or(never), Expr.nothing(value.type()), value);
+    }
+
     /** @param body with the arguments of the {@link #settled} call in it */
     static void check(Invocation call, Plan body) {
-        if (call.arguments().stream().noneMatch(DefinerArguments::canFail)) {
+        if (!mayFail(call)) {
             return;
         }
         List<Plan> own = steps(body);

@@ -61,7 +61,15 @@ final class FunctionInliner {
     }
 
     private Invocation settled(Invocation call) {
-        return hidesRows(call) ? DefinerArguments.settled(call) : call;
+        return call.sql().definer() ? DefinerArguments.settled(call) : call;
+    }
+
+    private boolean computesArgumentsBeside(Invocation call) {
+        return call.sql().definer() && !hidesRows(call) && DefinerArguments.mayFail(call);
+    }
+
+    private Expr afterArguments(Invocation call, Expr value) {
+        return computesArgumentsBeside(call) ? DefinerArguments.afterArguments(call, value) : value;
     }
 
     private Expr inline(ExpressionAnalyzer site, Invocation written) {
@@ -69,8 +77,8 @@ final class FunctionInliner {
         var standIns = new StandIns(site, call);
         Invocation plain = standIns.invocation();
         Expr value = call.sql().returnsSet()
-                ? Core.unnest(site.arrayOf(asValues(plain, set(plain))))
-                : Strictness.of(analysis.functions, plain, analysis.bodies.analyze(plain, body -> single(plain, body)));
+                ? Core.unnest(afterArguments(plain, site.arrayOf(asValues(plain, set(plain)))))
+                : afterArguments(plain, Strictness.of(analysis.functions, plain, analysis.bodies.analyze(plain, body -> single(plain, body))));
         if (value.contains(
                 part -> part instanceof Expr.Subquery inner && inner.query().isVolatile())) {
             // The engine would not run it anew for each call.
@@ -96,7 +104,7 @@ final class FunctionInliner {
         if (call.sql().returnsSet() && call.arguments().stream().anyMatch(StandIns::isVolatile)) {
             throw FunctionCatalog.refusal(call.function(), "it returns a set and has a volatile argument");
         }
-        Input rows = call.sql().returnsSet() ? set(settled(call)).asInput(analysis.functions) : oneRow(site, call);
+        Input rows = call.sql().returnsSet() && !computesArgumentsBeside(settled(call)) ? set(settled(call)).asInput(analysis.functions) : oneRow(site, call);
         List<NamedValue> columns = new ArrayList<>(rows.names().columns());
         columns.replaceAll(column -> column.name().isEmpty() ? column.named(name) : column);
         if (!numbered) {

@@ -18,11 +18,12 @@ import java.util.function.Function;
 
 /** Puts a constant in the place of each subquery that bounds a chosen column, so that its scan is told of the bound. */
 public final class SubqueryBounds extends PlanMapper {
-    private final Set<Slot> chosen = new HashSet<>();
+    private final ChosenColumns chosen;
     private final Function<Plan.Select, Optional<Expr>> compute;
     private final IdentityHashMap<Plan.Select, Optional<Expr>> values = new IdentityHashMap<>();
 
-    private SubqueryBounds(Function<Plan.Select, Optional<Expr>> compute) {
+    private SubqueryBounds(ChosenColumns chosen, Function<Plan.Select, Optional<Expr>> compute) {
+ this.chosen = chosen;
         this.compute = compute;
     }
 
@@ -35,38 +36,9 @@ public final class SubqueryBounds extends PlanMapper {
             Plan.Select query,
             BiPredicate<Relation.Table, Relation.Attribute> isChosen,
             Function<Plan.Select, Optional<Expr>> compute) {
-        var bounds = new SubqueryBounds(compute);
-        List<Plan> steps = new ArrayList<>();
-        query.walk(steps::add);
-        // Each round follows the columns through one more level of the query.
-        for (int known = -1; known < bounds.chosen.size(); ) {
-            known = bounds.chosen.size();
-            steps.reversed().forEach(step -> bounds.choose(step, isChosen));
-        }
+        var bounds = new SubqueryBounds(new ChosenColumns(query, isChosen), compute);
         Plan.Select settled = bounds.rewrite(query);
         return Optional.of(settled).filter(_ -> bounds.values.values().stream().anyMatch(Optional::isPresent));
-    }
-
-    private void choose(Plan step, BiPredicate<Relation.Table, Relation.Attribute> isChosen) {
-        if (step instanceof Plan.Scan scan) {
-            scan.slots().stream()
-                    .filter(slot -> isChosen.test(scan.table(), scan.column(slot)))
-                    .forEach(chosen::add);
-        } else if (step instanceof Plan.Select select) {
-            select.outputs().stream()
-                    .filter(output -> isChosen(output.value()))
-                    .forEach(output -> chosen.add(output.slot()));
-        } else if (step instanceof Plan.Reference reference) {
-            for (int i = 0; i < reference.slots().size(); i++) {
-                if (chosen.contains(reference.table().plan().slots().get(i))) {
-                    chosen.add(reference.slots().get(i));
-                }
-            }
-        }
-    }
-
-    private boolean isChosen(Expr value) {
-        return ScanConditions.slotOf(value).filter(chosen::contains).isPresent();
     }
 
     @Override
@@ -79,7 +51,7 @@ public final class SubqueryBounds extends PlanMapper {
         boolean bounds = Comparison.of(value)
                         .filter(found -> found != Comparison.NOT_EQUAL)
                         .isPresent()
-                && value.children().stream().anyMatch(this::isChosen);
+                && value.children().stream().anyMatch(chosen::has);
         return bounds ? value.map(this::settled) : super.one(value);
     }
 

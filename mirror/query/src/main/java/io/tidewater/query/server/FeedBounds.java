@@ -1,5 +1,10 @@
 package io.tidewater.query.server;
 
+import java.util.List;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.dialect.pushdown.LowerBounds;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.dialect.Relation;
@@ -14,7 +19,7 @@ import io.tidewater.table.vector.LongVector;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Computes first the subqueries that say where a read of a feed begins. Only its scan can tell whether entries are missing there. */
+/** Computes first the values that say where a read of a feed begins. Only its scan can tell whether entries are missing there. */
 final class FeedBounds {
     private FeedBounds() {}
 
@@ -24,12 +29,24 @@ final class FeedBounds {
             return query;
         }
         QueryPlan plan = query.plan();
-        return SubqueryBounds.settle(
+        BoundQuery result = SubqueryBounds.settle(
                         plan.translation().plan(),
                         (table, column) -> ordersEntries(plan, table, column),
                         subquery -> valueOf(subquery, query, run))
                 .map(settled -> query.with(plan.derived(settled)))
                 .orElse(query);
+        LowerBounds.in(result.plan().translation().plan(), (table, column) -> ordersEntries(plan, table, column))
+                .forEach(bound -> check(bound, query, run));
+        return result;
+    }
+
+    /** Plans a scan that begins at the bound's least value, which fails if entries are missing there. */
+    private static void check(LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
+        if (valueOf(bound.least(), query, run).map(Expr::constant).orElse(null) instanceof Long least) {
+            int table = requireNonNull(query.plan().namespace().mirrored(bound.table())).schema().id();
+            Filter from = Filter.above(bound.columnId(), new Value.OfLong(least), bound.inclusive());
+            var _ = query.scope().snapshot().plan(new ScanRequest(table, true, List.of(), from, null, List.of()));
+        }
     }
 
     private static boolean ordersEntries(QueryPlan plan, Relation.Table table, Relation.Attribute column) {
@@ -41,7 +58,9 @@ final class FeedBounds {
 
     private static Optional<Expr> valueOf(Plan.Select subquery, BoundQuery query, Function<BoundQuery, Answer> run) {
         try (Answer answer = run.apply(query.with(query.plan().derived(subquery)))) {
-            var column = (LongVector) requireNonNull(answer.next()).columns().getFirst();
+            var batch = answer.next();
+ if (batch == null) { return Optional.empty(); }
+ var column = (LongVector) batch.columns().getFirst();
             return Optional.of(new Expr.Constant(
                     column.isNull(0) ? null : column.get(0),
                     subquery.slots().getFirst().type()));

@@ -48,13 +48,11 @@ public record Mirrored(TableSchema schema, boolean feed) {
         return !feed && schema.attributes().get("partitioned").isPresent();
     }
 
-    /** A feed has none, since a delete lacks the values to compute them from. */
+    /** A feed has no generated ones, since a delete lacks the values to compute them from. */
     List<Relation.Computed> computedColumns() {
         return Stream.concat(
                         unloggedGenerations().stream(),
-                        feed
-                                ? Stream.empty()
-                                : NamingColumn.of(schema).stream()
+                        NamingColumn.of(schema).stream()
                                         .map(column -> new Relation.Computed(
                                                 column.id(),
                                                 column.name(),

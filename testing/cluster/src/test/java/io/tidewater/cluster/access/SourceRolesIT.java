@@ -367,6 +367,35 @@ class SourceRolesIT {
     }
 
     @Test
+    void anArgumentThatAPolicyPassesToADefinerFailsWhateverRowsItsBodyMeets() throws SQLException {
+        change("""
+                CREATE ROLE prober LOGIN; CREATE SCHEMA a; GRANT USAGE ON SCHEMA a TO prober;
+                CREATE TABLE a.hidden AS SELECT 'ann' AS name; CREATE TABLE a.t AS SELECT generate_series(1, 2) n;
+                CREATE FUNCTION a.one(x int) RETURNS int STABLE LANGUAGE sql SECURITY DEFINER
+                  AS $$ SELECT CASE WHEN name = current_setting('app.who') THEN x ELSE 1 END FROM a.hidden $$;
+                CREATE FUNCTION a.many(x int) RETURNS SETOF int STABLE LANGUAGE sql SECURITY DEFINER
+                  AS $$ SELECT CASE WHEN name = current_setting('app.who') THEN x ELSE 1 END FROM a.hidden $$;
+                ALTER TABLE a.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON a.t USING (true); GRANT SELECT ON a.t TO prober""");
+        try (Connection source = sourceAs("prober");
+                Connection mirror = new User("prober", "--as-source").connect("live")) {
+            for (String policy : List.of("n = a.one(n / #)", "n = a.one(2 / #)", "n IN (SELECT a.many(n / #))",
+                    "n IN (SELECT * FROM a.many(n / #))", "n IN (SELECT * FROM a.many(2 / #))")) {
+                String alter = "ALTER POLICY p ON a.t USING (%s)".formatted(policy.replace("#", "current_setting('app.by')::int"));
+                update(mirror, "SET tidewater.min_position = " + commit(List.of(alter)));
+                for (String who : List.of("ann", "bob")) {
+                    for (int by = 0; by < 2; by++) {
+                        String settings = "SET app.who = %s; SET app.by = %d".formatted(who, by);
+                        update(source, settings);
+                        update(mirror, settings);
+                        assertThat(outcome(mirror, "TABLE a.t ORDER BY 1")).as("%s after %s", policy, settings)
+                                .isEqualTo(outcome(source, "TABLE a.t ORDER BY 1"));
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
     void helpersOfPoliciesMayNameAnyEnumAndTurnRowSecurityOff() throws SQLException {
         change("""
                 CREATE ROLE ranked LOGIN; CREATE SCHEMA e; GRANT USAGE ON SCHEMA e TO ranked;

@@ -128,7 +128,7 @@ class FeedHistoryIT {
     }
 
     @Test
-    void aBoundThatASubqueryGivesCountsLikeAConstant() throws SQLException {
+    void aBoundFromASubqueryOrAJoinCountsLikeAConstant() throws SQLException {
         change("CREATE TABLE jobs (id int PRIMARY KEY)");
         long behind = position();
         change("INSERT INTO jobs VALUES (1)");
@@ -144,6 +144,15 @@ class FeedHistoryIT {
                 "SELECT id FROM FEED WHERE (SELECT at READER) < _commit_time",
                 "SELECT id FROM FEED WHERE _position >= (SELECT max(last) READER) + 1",
                 "SELECT id FROM FEED WHERE (_position, _sequence) > ((SELECT last + 1 READER), 0)",
+                "SELECT id FROM FEED JOIN readers ON _position > last WHERE name = '%s'",
+                "SELECT id FROM readers LEFT JOIN FEED ON at < _commit_time WHERE name = '%s'",
+                "SELECT id FROM FEED, (SELECT last READER) r WHERE NOT _position <= last",
+                "WITH r AS MATERIALIZED (SELECT last READER) SELECT id FROM r, FEED WHERE (_position, _sequence) > (last + 1, 0)",
+                "SELECT id FROM readers, LATERAL (SELECT id FROM FEED WHERE _position > last LIMIT 5) f WHERE name = '%s'",
+                "SELECT id FROM FEED WHERE _position > (SELECT last READER AND id > 0)",
+                "SELECT id FROM FEED WHERE _position > (SELECT max(last) READER AND id > 0)",
+                "SELECT id FROM FEED WHERE _position > (SELECT last::float8 READER)",
+                "SELECT id FROM FEED WHERE _position >= (SELECT last + 0.5 READER)",
                 "WITH r AS (SELECT last READER) SELECT id FROM FEED WHERE _position > (TABLE r)",
                 "WITH f AS (SELECT _position p, id FROM FEED) SELECT id FROM f WHERE p > (SELECT last READER)")) {
             String query =
@@ -155,6 +164,19 @@ class FeedHistoryIT {
         }
         assertThat(read("live", "SELECT id FROM \"jobs$changes\" WHERE _position > (SELECT last FROM readers)"))
                 .containsExactly("21000");
+        String inserts = "SELECT id FROM \"jobs$changes\" f WHERE _op = 'insert' AND _position ";
+        assertThat(read("live", inserts + "> %d::float8".formatted(behind))).containsExactly(MISSED);
+        assertThat(read("live", inserts + "> %d::float8".formatted(current))).containsExactly("9");
+        assertThat(read("live", inserts + "= (SELECT max(_position) FROM \"jobs$changes\" WHERE id = f.id)")).containsExactly("9");
+    }
+
+    @Test
+    void aStarDoesNotPassOverAColumnThatNamesObjects() throws SQLException {
+        change("CREATE TABLE pointers (id int PRIMARY KEY, target regclass)", "INSERT INTO pointers VALUES (1, 'vault')");
+
+        assertThat(read("live", "SELECT * FROM \"pointers$changes\"")).containsExactly("0A000");
+        assertThat(read("live", "SELECT target FROM \"pointers$changes\"")).containsExactly("0A000");
+        assertThat(after("pointers", 0)).containsExactly("insert 1");
     }
 
     @Test
@@ -258,8 +280,8 @@ class FeedHistoryIT {
         try {
             rows(live, "TABLE " + table);
             return true;
-        } catch (SQLException _) {
-            return false;
+        } catch (SQLException e) {
+            return e.getSQLState().equals("0A000"); // It has a column that is never mirrored.
         }
     }
 

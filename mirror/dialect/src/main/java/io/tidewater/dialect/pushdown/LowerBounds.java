@@ -1,0 +1,169 @@
+package io.tidewater.dialect.pushdown;
+
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds the lower bounds of chosen columns that no scan is told of: those that come from other rows, and those of another
+ * type. Each gets a query for its least value. One that comes from the chosen columns' own tables is no bound.
+ */
+public final class LowerBounds {
+    private static final Operation FLOOR = Operation.sql("floor_bound", "TRY_CAST(floor($0) AS BIGINT)");
+    private static final Operation CEILING = Operation.sql("ceiling_bound", "TRY_CAST(ceil($0) AS BIGINT)");
+    private static final Operation DECIMAL = Operation.sql("decimal_bound", "TRY_CAST($0 AS DECIMAL(38, 9))");
+
+    /** @param least gives at most one row, with an integer or a timestamp */
+    public record Bound(Relation.Table table, int columnId, boolean inclusive, Plan.Select least) {}
+
+    private final ChosenColumns chosen;
+    private final List<Plan> steps = new ArrayList<>();
+
+    /** What the slots of correlated steps stand for. */
+    private final Map<Slot, Expr> definitions = new HashMap<>();
+
+    private final List<Bound> found = new ArrayList<>();
+
+    private LowerBounds(Plan.Select query, BiPredicate<Relation.Table, Relation.Attribute> isChosen) {
+        chosen = new ChosenColumns(query, isChosen);
+        query.walk(steps::add);
+        steps.stream()
+                .filter(Plan::isCorrelated)
+                .flatMap(LowerBounds::outputs)
+                .filter(output -> !output.slot().equals(output.value()))
+                .forEach(output -> definitions.put(output.slot(), output.value()));
+    }
+
+    /** @throws PgException if the least value of one cannot be computed by itself */
+    public static List<Bound> in(Plan.Select query, BiPredicate<Relation.Table, Relation.Attribute> isChosen) {
+        var bounds = new LowerBounds(query, isChosen);
+        bounds.steps.stream().flatMap(LowerBounds::conditions).distinct().forEach(each -> bounds.search(each, false));
+        return bounds.found;
+    }
+
+    private void search(Expr condition, boolean negated) {
+        if (condition.isCallOf(Core.AND) || condition.isCallOf(Core.OR) || condition.isCallOf(Core.NOT)) {
+            condition.children().forEach(term -> search(term, negated != condition.isCallOf(Core.NOT)));
+        }
+        Comparison.of(condition).map(it -> negated ? it.negated() : it).ifPresent(comparison -> {
+            List<Expr> sides = condition.children();
+            note(sides.getFirst(), comparison, sides.getLast());
+            note(sides.getLast(), comparison.mirrored(), sides.getFirst());
+        });
+    }
+
+    private void note(Expr side, Comparison comparison, Expr operand) {
+        boolean isCast = hasFractions(side) && side.children().size() == 1 && side.children().getFirst().type().is(Kind.INT8);
+        Set<ChosenColumns.Column> columns = chosen.of(isCast ? side.children().getFirst() : side);
+        boolean inclusive = comparison == Comparison.AT_LEAST || comparison == Comparison.EQUAL;
+        if (columns.isEmpty() || !(inclusive || comparison == Comparison.GREATER) || (chosen.has(side) && operand.isKnownEarly())) {
+            return;
+        }
+        least(uncorrelated(operand), inclusive).ifPresent(least -> columns.forEach(
+                column -> found.add(new Bound(column.table(), column.attribute().id(), inclusive, least))));
+    }
+
+    /** The value for any row that a correlated subquery may pick. An aggregate counts as one of the values that it takes. */
+    private Expr uncorrelated(Expr value) {
+        return switch (value) {
+            case Slot slot -> Optional.ofNullable(definitions.get(slot)).map(this::uncorrelated).orElse(slot);
+            case Expr.Subquery subquery when subquery.form() == Expr.Subquery.Form.SCALAR && subquery.query().isCorrelated() ->
+                uncorrelated(subquery.query().slots().getFirst());
+            case Aggregate call when call.arguments().size() == 1 && call.arguments().getFirst().type().is(call.type().kind()) ->
+                uncorrelated(call.arguments().getFirst());
+            default -> value.map(this::uncorrelated);
+        };
+    }
+
+    private Optional<Plan.Select> least(Expr value, boolean inclusive) {
+        Set<Slot> read = Plan.slotsReadBy(List.of(value));
+        if (readsChosen(Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()))
+                || read.stream().anyMatch(slot -> readsChosen(innermostWith(Set.of(slot))))) {
+            return Optional.empty();
+        }
+        Plan rows = read.isEmpty() ? Plan.Values.ONE_ROW : innermostWith(read);
+        List<Expr> conditions = steps.stream()
+                .filter(step -> takesRowsOf(step, rows))
+                .flatMap(LowerBounds::conditions)
+                .filter(condition -> rows.slots().containsAll(Plan.slotsReadBy(List.of(condition))))
+                .filter(_ -> !read.isEmpty())
+                .toList();
+        Expr number = value.type().is(Kind.NUMERIC) ? Call.of(DECIMAL, SqlType.FLOAT8, value) : value;
+        Expr whole = hasFractions(value) ? Call.of(inclusive ? CEILING : FLOOR, SqlType.INT8, number) : value;
+        Plan.Select all = Plan.Select.of(rows, conditions, List.of(Plan.Projection.of(whole)));
+        if (all.isCorrelated() || value.contains(Aggregate.class::isInstance)) {
+            throw unchecked();
+        }
+        var first = new Plan.Arrangement(List.of(), List.of(SortKey.ascending(whole)), new Expr.Constant(1L, SqlType.INT8), Plan.Arrangement.NONE.offset());
+        return Optional.of(new Plan.Select(all.commonTables(), rows, conditions, all.outputs(), first));
+    }
+
+    private Plan innermostWith(Set<Slot> slots) {
+        Plan rows = steps.reversed().stream()
+                .filter(step -> step.slots().containsAll(slots))
+                .findFirst()
+                .orElseThrow(LowerBounds::unchecked);
+        // A policy's barrier and a union pass their inputs' slots on, and are part of what those stand for.
+        return steps.stream()
+                .filter(step -> (step instanceof Plan.Select || step instanceof Plan.Combination) && step.slots().containsAll(slots))
+                .filter(step -> step instanceof Plan.Combination || !readsChosen(step))
+                .filter(step -> !step.isCorrelated())
+                .findFirst()
+                .orElse(rows);
+    }
+
+    private boolean readsChosen(Plan plan) {
+        List<Plan> within = new ArrayList<>();
+        plan.walk(within::add);
+        plan.commonTables().forEach(table -> table.plan().walk(within::add));
+        return within.stream().flatMap(step -> step.slots().stream()).anyMatch(chosen::has);
+    }
+
+    private static boolean takesRowsOf(Plan step, Plan rows) {
+        return step.inputs().stream().anyMatch(input -> input.equals(rows) || takesRowsOf(input, rows));
+    }
+
+    private static boolean hasFractions(Expr value) {
+        return value.type().kind().isFloat() || value.type().is(Kind.NUMERIC);
+    }
+
+    private static Stream<Expr> conditions(Plan step) {
+        return switch (step) {
+            case Plan.Select select -> select.where().stream();
+            case Plan.Grouping grouping -> grouping.where().stream();
+            case Plan.Join join -> join.on().stream();
+            default -> Stream.empty();
+        };
+    }
+
+    private static Stream<Plan.Projection> outputs(Plan step) {
+        return switch (step) {
+            case Plan.Select select -> select.outputs().stream();
+            case Plan.Grouping grouping -> Stream.concat(grouping.keys().stream(), grouping.aggregates().stream());
+            default -> Stream.empty();
+        };
+    }
+
+    private static PgException unchecked() {
+        return PgException.unsupported("a bound of a change feed whose least value cannot be computed first")
+                .withHint("Give the position as a parameter, or by a subquery of its own.");
+    }
+}
