@@ -57,6 +57,11 @@ public interface Catalog {
         return Optional.empty();
     }
 
+    /** The name of the source's database, if it is known. */
+    default Optional<String> sourceDatabase() {
+        return Optional.empty();
+    }
+
     /** The setting {@code row_security}. If it is off, a statement fails where policies would apply. */
     default boolean appliesPolicies() {
         return true;

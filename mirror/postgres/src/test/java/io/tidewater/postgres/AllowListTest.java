@@ -1,8 +1,8 @@
 package io.tidewater.postgres;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.io.Resources;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -146,7 +146,9 @@ class AllowListTest extends OnEachVersion {
         rig.install();
         restartWith();
         assertThat(rig.contents()).isEqualTo(Map.of("of_users", USER, "of_notes", ID));
-        assertThat(withheld()).as("nobody saw where the new partition's rows are from").contains("public.log,");
+        assertThat(withheld())
+                .as("nobody saw where the new partition's rows are from")
+                .contains("public.log,");
 
         rig.sql("ALTER TABLE of_backup DETACH PARTITION backup");
         // After a dump, of_backup may be backup under another name.
@@ -169,7 +171,9 @@ class AllowListTest extends OnEachVersion {
                 UNSEEN + "ALTER TABLE box ATTACH PARTITION copied DEFAULT",
                 UNSEEN + "ALTER TABLE of_notes ATTACH PARTITION notes DEFAULT",
                 UNSEEN + "ALTER TABLE users ALTER email TYPE text USING password; UPDATE users SET id = id",
-                "ALTER TABLE sales ALTER n TYPE bigint", "BEGIN; ALTER TABLE sales ALTER id TYPE text; ROLLBACK", "VACUUM FULL sales");
+                "ALTER TABLE sales ALTER n TYPE bigint",
+                "BEGIN; ALTER TABLE sales ALTER id TYPE text; ROLLBACK",
+                "VACUUM FULL sales");
         var expected = Map.of("users", ID, "of_notes", ID, "sales", List.of("1|2"));
         Eventually.until("capture has found out", () -> rig.contents().keySet().equals(expected.keySet()));
         assertThat(rig.contents()).isEqualTo(expected);
@@ -190,7 +194,8 @@ class AllowListTest extends OnEachVersion {
         rig.set("source.exclude_columns", "users.password");
         rig.set("source.audit_interval", "1h");
         rig.start();
-        String swap = "ALTER TABLE users RENAME email TO x; ALTER TABLE users RENAME password TO email; ALTER TABLE users RENAME x TO password;";
+        String swap =
+                "ALTER TABLE users RENAME email TO x; ALTER TABLE users RENAME password TO email; ALTER TABLE users RENAME x TO password;";
         rig.sql(UNSEEN + swap + "INSERT INTO users VALUES (1, 'a@x', 'hidden');" + swap);
         assertThat(rig.contents()).isEqualTo(Map.of("users", USER));
     }
@@ -238,7 +243,8 @@ class AllowListTest extends OnEachVersion {
         rig.start();
         rig.stopCapture();
         rig.sql(
-                "ALTER TABLE keys RENAME TO second; ALTER TABLE users RENAME password TO digest", """
+                "ALTER TABLE keys RENAME TO second; ALTER TABLE users RENAME password TO digest",
+                """
                 CREATE FUNCTION by_table() RETURNS int LANGUAGE sql AS $$ SELECT id FROM second WHERE key = 'hunter2' $$;
                 CREATE FUNCTION by_column() RETURNS int LANGUAGE sql AS $$ SELECT id FROM users WHERE digest = 'hunter2' $$""",
                 "ALTER TABLE second RENAME TO third; ALTER TABLE users RENAME digest TO legacy",
@@ -250,8 +256,9 @@ class AllowListTest extends OnEachVersion {
     }
 
     private void expectUnseenDdl() {
- rig.expectRepairs();
-        assumeThat(rig.query("SELECT name FROM pg_settings WHERE name = 'event_triggers'")).isNotEmpty();
+        rig.expectRepairs();
+        assumeThat(rig.query("SELECT name FROM pg_settings WHERE name = 'event_triggers'"))
+                .isNotEmpty();
     }
 
     @Test

@@ -218,6 +218,13 @@ final class CallAnalyzer {
         if (CatalogFunction.CURRENT_USER.contains(name)
                 && expressions.analysis.readers.caller() instanceof Actor.Role owner) {
             return Optional.of(new Expr.Constant(owner.name(), SqlType.of(Kind.NAME)));
+        } else if ((name.equals("current_database") || name.equals("current_catalog"))
+                && expressions.analysis.policies.areOpen()) {
+            return expressions
+                    .analysis
+                    .catalog
+                    .sourceDatabase()
+                    .map(database -> new Expr.Constant(database, SqlType.of(Kind.NAME)));
         } else if (name.equals("pg_has_role")
                 && expressions.analysis.views.isInside()
                 && !expressions.analysis.bodies.isInside()) {

@@ -42,7 +42,8 @@ final class DefinerArguments extends PlanMapper {
                 .map(isNull -> Core.and(List.of(isNull, Core.not(isNull))))
                 .toList();
         return never.isEmpty() || !value.contains(Expr.Subquery.class::isInstance)
-                ? value : Core.when(Core.or(never), Expr.nothing(value.type()), value);
+                ? value
+                : Core.when(Core.or(never), Expr.nothing(value.type()), value);
     }
 
     /** @param body with the arguments of the {@link #settled} call in it */

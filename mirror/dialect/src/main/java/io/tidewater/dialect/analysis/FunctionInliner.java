@@ -78,7 +78,12 @@ final class FunctionInliner {
         Invocation plain = standIns.invocation();
         Expr value = call.sql().returnsSet()
                 ? Core.unnest(afterArguments(plain, site.arrayOf(asValues(plain, set(plain)))))
-                : afterArguments(plain, Strictness.of(analysis.functions, plain, analysis.bodies.analyze(plain, body -> single(plain, body))));
+                : afterArguments(
+                        plain,
+                        Strictness.of(
+                                analysis.functions,
+                                plain,
+                                analysis.bodies.analyze(plain, body -> single(plain, body))));
         if (value.contains(
                 part -> part instanceof Expr.Subquery inner && inner.query().isVolatile())) {
             // The engine would not run it anew for each call.
@@ -104,7 +109,9 @@ final class FunctionInliner {
         if (call.sql().returnsSet() && call.arguments().stream().anyMatch(StandIns::isVolatile)) {
             throw FunctionCatalog.refusal(call.function(), "it returns a set and has a volatile argument");
         }
-        Input rows = call.sql().returnsSet() && !computesArgumentsBeside(settled(call)) ? set(settled(call)).asInput(analysis.functions) : oneRow(site, call);
+        Input rows = call.sql().returnsSet() && !computesArgumentsBeside(settled(call))
+                ? set(settled(call)).asInput(analysis.functions)
+                : oneRow(site, call);
         List<NamedValue> columns = new ArrayList<>(rows.names().columns());
         columns.replaceAll(column -> column.name().isEmpty() ? column.named(name) : column);
         if (!numbered) {

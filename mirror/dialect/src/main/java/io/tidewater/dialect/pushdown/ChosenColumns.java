@@ -29,7 +29,9 @@ final class ChosenColumns {
 
     /** A union can give one value several. */
     Set<Column> of(Expr value) {
-        return ScanConditions.slotOf(value).map(slot -> Set.copyOf(columns.get(slot))).orElse(Set.of());
+        return ScanConditions.slotOf(value)
+                .map(slot -> Set.copyOf(columns.get(slot)))
+                .orElse(Set.of());
     }
 
     boolean has(Expr value) {
@@ -45,7 +47,9 @@ final class ChosenColumns {
             select.outputs().forEach(output -> columns.putAll(output.slot(), of(output.value())));
         } else if (step instanceof Plan.Reference reference) {
             for (int i = 0; i < reference.slots().size(); i++) {
-                columns.putAll(reference.slots().get(i), of(reference.table().plan().slots().get(i)));
+                columns.putAll(
+                        reference.slots().get(i),
+                        of(reference.table().plan().slots().get(i)));
             }
         }
     }

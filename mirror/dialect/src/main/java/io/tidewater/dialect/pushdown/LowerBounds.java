@@ -71,23 +71,35 @@ public final class LowerBounds {
     }
 
     private void note(Expr side, Comparison comparison, Expr operand) {
-        boolean isCast = hasFractions(side) && side.children().size() == 1 && side.children().getFirst().type().is(Kind.INT8);
+        boolean isCast = hasFractions(side)
+                && side.children().size() == 1
+                && side.children().getFirst().type().is(Kind.INT8);
         Set<ChosenColumns.Column> columns = chosen.of(isCast ? side.children().getFirst() : side);
         boolean inclusive = comparison == Comparison.AT_LEAST || comparison == Comparison.EQUAL;
-        if (columns.isEmpty() || !(inclusive || comparison == Comparison.GREATER) || (chosen.has(side) && operand.isKnownEarly())) {
+        if (columns.isEmpty()
+                || !(inclusive || comparison == Comparison.GREATER)
+                || (chosen.has(side) && operand.isKnownEarly())) {
             return;
         }
-        least(uncorrelated(operand), inclusive).ifPresent(least -> columns.forEach(
-                column -> found.add(new Bound(column.table(), column.attribute().id(), inclusive, least))));
+        least(uncorrelated(operand), inclusive)
+                .ifPresent(least -> columns.forEach(column ->
+                        found.add(new Bound(column.table(), column.attribute().id(), inclusive, least))));
     }
 
     /** The value for any row that a correlated subquery may pick. An aggregate counts as one of the values that it takes. */
     private Expr uncorrelated(Expr value) {
         return switch (value) {
-            case Slot slot -> Optional.ofNullable(definitions.get(slot)).map(this::uncorrelated).orElse(slot);
-            case Expr.Subquery subquery when subquery.form() == Expr.Subquery.Form.SCALAR && subquery.query().isCorrelated() ->
+            case Slot slot ->
+                Optional.ofNullable(definitions.get(slot))
+                        .map(this::uncorrelated)
+                        .orElse(slot);
+            case Expr.Subquery subquery
+            when subquery.form() == Expr.Subquery.Form.SCALAR
+                    && subquery.query().isCorrelated() ->
                 uncorrelated(subquery.query().slots().getFirst());
-            case Aggregate call when call.arguments().size() == 1 && call.arguments().getFirst().type().is(call.type().kind()) ->
+            case Aggregate call
+            when call.arguments().size() == 1
+                    && call.arguments().getFirst().type().is(call.type().kind()) ->
                 uncorrelated(call.arguments().getFirst());
             default -> value.map(this::uncorrelated);
         };
@@ -112,7 +124,11 @@ public final class LowerBounds {
         if (all.isCorrelated() || value.contains(Aggregate.class::isInstance)) {
             throw unchecked();
         }
-        var first = new Plan.Arrangement(List.of(), List.of(SortKey.ascending(whole)), new Expr.Constant(1L, SqlType.INT8), Plan.Arrangement.NONE.offset());
+        var first = new Plan.Arrangement(
+                List.of(),
+                List.of(SortKey.ascending(whole)),
+                new Expr.Constant(1L, SqlType.INT8),
+                Plan.Arrangement.NONE.offset());
         return Optional.of(new Plan.Select(all.commonTables(), rows, conditions, all.outputs(), first));
     }
 
@@ -123,7 +139,8 @@ public final class LowerBounds {
                 .orElseThrow(LowerBounds::unchecked);
         // A policy's barrier and a union pass their inputs' slots on, and are part of what those stand for.
         return steps.stream()
-                .filter(step -> (step instanceof Plan.Select || step instanceof Plan.Combination) && step.slots().containsAll(slots))
+                .filter(step -> (step instanceof Plan.Select || step instanceof Plan.Combination)
+                        && step.slots().containsAll(slots))
                 .filter(step -> step instanceof Plan.Combination || !readsChosen(step))
                 .filter(step -> !step.isCorrelated())
                 .findFirst()

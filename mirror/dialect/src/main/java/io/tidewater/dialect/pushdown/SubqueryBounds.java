@@ -5,14 +5,10 @@ import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.PlanMapper;
-import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.Kind;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 
@@ -23,7 +19,7 @@ public final class SubqueryBounds extends PlanMapper {
     private final IdentityHashMap<Plan.Select, Optional<Expr>> values = new IdentityHashMap<>();
 
     private SubqueryBounds(ChosenColumns chosen, Function<Plan.Select, Optional<Expr>> compute) {
- this.chosen = chosen;
+        this.chosen = chosen;
         this.compute = compute;
     }
 

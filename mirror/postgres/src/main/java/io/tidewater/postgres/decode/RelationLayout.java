@@ -1,15 +1,13 @@
 package io.tidewater.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.base.Json;
-import com.google.common.collect.Streams;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.SourceColumn;
 import io.tidewater.postgres.schema.SourceTable;
 import io.tidewater.postgres.slot.Message;
-import io.tidewater.table.schema.ExcludedColumn;
-import io.tidewater.table.schema.NamingColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -63,9 +61,11 @@ record RelationLayout(long oid, List<Attribute> attributes, Set<String> identity
         List<SourceColumn> columns = table.source().columns();
         return table.source().attributes().get("places").stream()
                 .map(json -> Json.parse(json.getBytes(UTF_8), JsonNode.class))
-                .map(byOid -> byOid.path(Long.toString(byOid.has(Long.toString(oid)) ? oid : table.source().oid())))
+                .map(byOid -> byOid.path(Long.toString(
+                        byOid.has(Long.toString(oid)) ? oid : table.source().oid())))
                 .allMatch(numbers -> IntStream.range(0, cells.length)
-                        .allMatch(i -> numbers.path(cells[i]).asInt() == columns.get(i).number()));
+                        .allMatch(i ->
+                                numbers.path(cells[i]).asInt() == columns.get(i).number()));
     }
 
     private boolean tellsOldKeysOf(SourceTable table) {

@@ -105,7 +105,7 @@ final class DefaultSettings implements Fact {
                     SELECT key, value FROM pg_database d, json_each_text(json_build_object(
                       'version', current_setting('server_version_num')::int / 10000, 'provider', datlocprovider, 'collate', datcollate,
                       'ctype', datctype, 'locale', coalesce(to_json(d) ->> 'datlocale', to_json(d) ->> 'daticulocale', ''),
-                      'encoding', pg_encoding_to_char(encoding)))
+                      'encoding', pg_encoding_to_char(encoding), 'database', datname))
                     WHERE datname = current_database()""", row -> Map.entry(row.getString(1), row.getString(2))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }

@@ -537,7 +537,8 @@ public final class MirrorCatalog {
 
     /** Under DDL that went unseen, this transaction's rows may have values that are withheld, here or in another table. */
     public void distrustFeed(MirroredTable table) {
-        if (!ExcludedColumn.of(table.schema()).isEmpty() || !database().get("exclusions.allow_list").orElse("null").equals("null")) {
+        if (!ExcludedColumn.of(table.schema()).isEmpty()
+                || !database().get("exclusions.allow_list").orElse("null").equals("null")) {
             successions.forbid(table);
         }
     }

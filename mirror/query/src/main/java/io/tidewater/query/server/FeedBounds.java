@@ -1,21 +1,21 @@
 package io.tidewater.query.server;
 
-import java.util.List;
-import io.tidewater.table.schema.Value;
-import io.tidewater.table.filter.Filter;
-import io.tidewater.scan.ScanRequest;
-import io.tidewater.dialect.pushdown.LowerBounds;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.pushdown.LowerBounds;
 import io.tidewater.dialect.pushdown.SubqueryBounds;
 import io.tidewater.engine.Answer;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.query.system.Mirrored;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.LongVector;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -43,7 +43,9 @@ final class FeedBounds {
     /** Plans a scan that begins at the bound's least value, which fails if entries are missing there. */
     private static void check(LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
         if (valueOf(bound.least(), query, run).map(Expr::constant).orElse(null) instanceof Long least) {
-            int table = requireNonNull(query.plan().namespace().mirrored(bound.table())).schema().id();
+            int table = requireNonNull(query.plan().namespace().mirrored(bound.table()))
+                    .schema()
+                    .id();
             Filter from = Filter.above(bound.columnId(), new Value.OfLong(least), bound.inclusive());
             var _ = query.scope().snapshot().plan(new ScanRequest(table, true, List.of(), from, null, List.of()));
         }
@@ -59,8 +61,10 @@ final class FeedBounds {
     private static Optional<Expr> valueOf(Plan.Select subquery, BoundQuery query, Function<BoundQuery, Answer> run) {
         try (Answer answer = run.apply(query.with(query.plan().derived(subquery)))) {
             var batch = answer.next();
- if (batch == null) { return Optional.empty(); }
- var column = (LongVector) batch.columns().getFirst();
+            if (batch == null) {
+                return Optional.empty();
+            }
+            var column = (LongVector) batch.columns().getFirst();
             return Optional.of(new Expr.Constant(
                     column.isNull(0) ? null : column.get(0),
                     subquery.slots().getFirst().type()));

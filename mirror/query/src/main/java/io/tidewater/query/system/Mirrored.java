@@ -53,14 +53,14 @@ public record Mirrored(TableSchema schema, boolean feed) {
         return Stream.concat(
                         unloggedGenerations().stream(),
                         NamingColumn.of(schema).stream()
-                                        .map(column -> new Relation.Computed(
-                                                column.id(),
-                                                column.name(),
-                                                SqlType.parse(column.type()),
-                                                null,
-                                                List.of(),
-                                                false,
-                                                Relation.Computed.Standing.NAMING)))
+                                .map(column -> new Relation.Computed(
+                                        column.id(),
+                                        column.name(),
+                                        SqlType.parse(column.type()),
+                                        null,
+                                        List.of(),
+                                        false,
+                                        Relation.Computed.Standing.NAMING)))
                 .toList();
     }
 

@@ -75,6 +75,11 @@ public final class RelationNamespace {
             boolean checksGrants)
             implements Catalog {
         @Override
+        public Optional<String> sourceDatabase() {
+            return namespace.server().database();
+        }
+
+        @Override
         public void requireGrant(@Nullable String schema, String name) {
             if (checksGrants) {
                 Optional.ofNullable(schema)

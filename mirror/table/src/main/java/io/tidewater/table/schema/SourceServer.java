@@ -1,12 +1,21 @@
 package io.tidewater.table.schema;
 
+import java.util.Optional;
+
 /**
- * What a PostgreSQL source says of itself and of the database's locale and encoding.
+ * What a PostgreSQL source says of itself and of the database's name, locale and encoding.
  *
  * @param version its major one
  * @param provider as {@code pg_database} has it, like the locales; those that it lacks are empty
  */
-public record SourceServer(int version, String provider, String collate, String ctype, String locale, String encoding) {
+public record SourceServer(
+        int version,
+        String provider,
+        String collate,
+        String ctype,
+        String locale,
+        String encoding,
+        Optional<String> database) {
     /** Within that of the {@link SessionDefaults}. */
     public static final String TOPIC = "server";
 
@@ -19,6 +28,7 @@ public record SourceServer(int version, String provider, String collate, String 
                 topic.get("collate").orElse("C"),
                 topic.get("ctype").orElse("C.UTF-8"),
                 topic.get("locale").orElse(""),
-                topic.get("encoding").orElse("UTF8"));
+                topic.get("encoding").orElse("UTF8"),
+                topic.get("database"));
     }
 }

@@ -378,20 +378,37 @@ class SourceRolesIT {
                 ALTER TABLE a.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON a.t USING (true); GRANT SELECT ON a.t TO prober""");
         try (Connection source = sourceAs("prober");
                 Connection mirror = new User("prober", "--as-source").connect("live")) {
-            for (String policy : List.of("n = a.one(n / #)", "n = a.one(2 / #)", "n IN (SELECT a.many(n / #))",
-                    "n IN (SELECT * FROM a.many(n / #))", "n IN (SELECT * FROM a.many(2 / #))")) {
-                String alter = "ALTER POLICY p ON a.t USING (%s)".formatted(policy.replace("#", "current_setting('app.by')::int"));
+            for (String policy : List.of(
+                    "n = a.one(n / #)",
+                    "n = a.one(2 / #)",
+                    "n IN (SELECT a.many(n / #))",
+                    "n IN (SELECT * FROM a.many(n / #))",
+                    "n IN (SELECT * FROM a.many(2 / #))")) {
+                String alter = "ALTER POLICY p ON a.t USING (%s)"
+                        .formatted(policy.replace("#", "current_setting('app.by')::int"));
                 update(mirror, "SET tidewater.min_position = " + commit(List.of(alter)));
                 for (String who : List.of("ann", "bob")) {
                     for (int by = 0; by < 2; by++) {
                         String settings = "SET app.who = %s; SET app.by = %d".formatted(who, by);
                         update(source, settings);
                         update(mirror, settings);
-                        assertThat(outcome(mirror, "TABLE a.t ORDER BY 1")).as("%s after %s", policy, settings)
+                        assertThat(outcome(mirror, "TABLE a.t ORDER BY 1"))
+                                .as("%s after %s", policy, settings)
                                 .isEqualTo(outcome(source, "TABLE a.t ORDER BY 1"));
                     }
                 }
             }
+        }
+    }
+
+    @Test
+    void aPolicysCurrentDatabaseIsTheSources() throws SQLException {
+        change("""
+                CREATE ROLE sited LOGIN; CREATE TABLE sites AS VALUES ('postgres'), ('live'); GRANT SELECT ON sites TO sited;
+                ALTER TABLE sites ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON sites USING (column1 IN (current_database(), current_catalog))""");
+        try (Connection mirror = new User("sited", "--as-source").connect("live")) {
+            assertThat(outcome(mirror, "SELECT column1, current_database() FROM sites"))
+                    .isEqualTo("[postgres|live]");
         }
     }
 

@@ -167,12 +167,15 @@ class FeedHistoryIT {
         String inserts = "SELECT id FROM \"jobs$changes\" f WHERE _op = 'insert' AND _position ";
         assertThat(read("live", inserts + "> %d::float8".formatted(behind))).containsExactly(MISSED);
         assertThat(read("live", inserts + "> %d::float8".formatted(current))).containsExactly("9");
-        assertThat(read("live", inserts + "= (SELECT max(_position) FROM \"jobs$changes\" WHERE id = f.id)")).containsExactly("9");
+        assertThat(read("live", inserts + "= (SELECT max(_position) FROM \"jobs$changes\" WHERE id = f.id)"))
+                .containsExactly("9");
     }
 
     @Test
     void aStarDoesNotPassOverAColumnThatNamesObjects() throws SQLException {
-        change("CREATE TABLE pointers (id int PRIMARY KEY, target regclass)", "INSERT INTO pointers VALUES (1, 'vault')");
+        change(
+                "CREATE TABLE pointers (id int PRIMARY KEY, target regclass)",
+                "INSERT INTO pointers VALUES (1, 'vault')");
 
         assertThat(read("live", "SELECT * FROM \"pointers$changes\"")).containsExactly("0A000");
         assertThat(read("live", "SELECT target FROM \"pointers$changes\"")).containsExactly("0A000");
