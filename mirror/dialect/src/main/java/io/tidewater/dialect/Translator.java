@@ -6,6 +6,7 @@ import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.duckdb.PlanWriter;
 import io.tidewater.dialect.duckdb.Prefixes;
 import io.tidewater.dialect.function.ConventionRules;
+import io.tidewater.dialect.function.LiteralOperands;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
@@ -42,12 +43,25 @@ public final class Translator {
      * All that a translation is made from, so equal requests may share one.
      *
      * @param parameterOids the types that the client declared; a missing one or 0 is inferred
+     * @param literalTypes those of the further parameters, which stand for literals
      */
-    public record Request(String sql, List<Integer> parameterOids, Conventions conventions, Catalog catalog) {
-        public Request with(String otherSql, List<Integer> otherOids) {
-            return new Request(otherSql, otherOids, conventions, catalog);
+    public record Request(
+            String sql,
+            List<Integer> parameterOids,
+            Conventions conventions,
+            Catalog catalog,
+            List<SqlType> literalTypes) {
+        public Request(String sql, List<Integer> parameterOids, Conventions conventions, Catalog catalog) {
+            this(sql, parameterOids, conventions, catalog, List.of());
+        }
+
+        public Request with(String otherSql) {
+            return new Request(otherSql, parameterOids, conventions, catalog, literalTypes);
         }
     }
+
+    /** @param literals tells which values of the request's literals the translation is right for */
+    public record Shared(Translation translation, LiteralOperands literals) {}
 
     /** Under PostgreSQL's default settings. */
     public static Translation translate(String sql, List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
@@ -56,10 +70,24 @@ public final class Translator {
 
     /** @throws PgException with PostgreSQL's SQLSTATE, or 0A000 for what is not known to give PostgreSQL's answer */
     public static Translation translate(Request request) {
+        return share(request).translation();
+    }
+
+    /** Like {@link #translate(Request)}, for a request with parameters that stand for literals. */
+    public static Shared share(Request request) {
+        var literals = new LiteralOperands(request.parameterOids().size(), request.literalTypes());
+        return new Shared(translateNoting(request, literals), literals);
+    }
+
+    private static Translation translateNoting(Request request, LiteralOperands literals) {
         try {
             ConventionRules.checkStatement(request.conventions(), request.sql());
             Analysis.Result query = Analysis.of(
-                    Parser.query(request.sql()), request.parameterOids(), request.conventions(), request.catalog());
+                    Parser.query(request.sql()),
+                    request.parameterOids(),
+                    literals,
+                    request.conventions(),
+                    request.catalog());
             return write(
                     Rewrites.apply(query.plan()),
                     query.parameterTypes(),

@@ -8,6 +8,7 @@ import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.LiteralOperands;
 import io.tidewater.dialect.function.ParameterTypes;
 import io.tidewater.dialect.function.Polymorphism;
 import io.tidewater.dialect.function.SourceOverloads;
@@ -54,6 +55,7 @@ public final class Analysis {
     Catalog catalog;
 
     final ParameterTypes parameters;
+    final LiteralOperands literals;
     final Functions functions;
     final QueryAnalyzer queries = new QueryAnalyzer(this);
     final ViewAnalyzer views = new ViewAnalyzer(this);
@@ -70,10 +72,11 @@ public final class Analysis {
     private int steps;
     private int unreachable;
 
-    private Analysis(List<Integer> parameterOids, Conventions conventions, Catalog catalog) {
+    private Analysis(List<Integer> parameterOids, LiteralOperands literals, Conventions conventions, Catalog catalog) {
+        this.literals = literals;
         this.conventions = conventions;
         this.catalog = catalog;
-        this.parameters = new ParameterTypes(parameterOids);
+        this.parameters = new ParameterTypes(parameterOids, literals);
         this.functions = new Functions(
                 conventions,
                 () -> this.catalog,
@@ -81,8 +84,13 @@ public final class Analysis {
                 (sql, arguments) -> expressions(Scope.ofDefinition(arguments)).analyze(INLINED.get(sql)));
     }
 
-    public static Result of(Query query, List<Integer> parameterOids, Conventions conventions, Catalog catalog) {
-        var analysis = new Analysis(parameterOids, conventions, catalog);
+    public static Result of(
+            Query query,
+            List<Integer> parameterOids,
+            LiteralOperands literals,
+            Conventions conventions,
+            Catalog catalog) {
+        var analysis = new Analysis(parameterOids, literals, conventions, catalog);
         Rows rows = analysis.queries
                 .analyze(query, Scope.TOP)
                 .known(analysis.functions)
@@ -117,7 +125,7 @@ public final class Analysis {
      * @param any what its polymorphic types stand for
      */
     public static Plan.Select ofCall(SourceFunction function, SqlType any, Conventions conventions, Catalog catalog) {
-        var analysis = new Analysis(List.of(), conventions, catalog);
+        var analysis = new Analysis(List.of(), LiteralOperands.none(), conventions, catalog);
         List<Slot> arguments = function.signature().parameters().stream()
                 .map(SourceFunction.Parameter::type)
                 .map(type -> new Slot(
@@ -145,7 +153,12 @@ public final class Analysis {
 
     /** Builds calls that depend on no session and no catalog, for the passes that follow the analysis. */
     public static Functions builtInFunctions() {
-        return new Analysis(List.of(), Conventions.usual(ZoneOffset.UTC), (_, _) -> Optional.empty()).functions;
+        return new Analysis(
+                        List.of(),
+                        LiteralOperands.none(),
+                        Conventions.usual(ZoneOffset.UTC),
+                        (_, _) -> Optional.empty())
+                .functions;
     }
 
     /** A separate analysis that knows the same types, under {@link Conventions#ofAnyWriter}. */
@@ -161,7 +174,7 @@ public final class Analysis {
     }
 
     private Analysis apart(Conventions others, Catalog names) {
-        var writer = new Analysis(List.of(), others, names);
+        var writer = new Analysis(List.of(), LiteralOperands.none(), others, names);
         writer.columnTypes.addAll(columnTypes);
         writer.columnTypes.addAll(typesInViews);
         return writer;

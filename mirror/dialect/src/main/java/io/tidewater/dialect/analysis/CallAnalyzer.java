@@ -82,6 +82,7 @@ final class CallAnalyzer {
             expressions.analysis.effects.noteClock();
         } else if (name.equals("coalesce") && expressions.scope.arguments() == null) {
             arguments.forEach(argument -> ExpressionAnalyzer.refuseSets(argument, "COALESCE"));
+            arguments.reversed().stream().skip(1).forEach(expressions::noteDeciding);
         }
         expressions.checkRivals(name.equals("nullif") ? "=" : name, arguments, call.builtIn());
         if (FOUND_LIKE_OPERATORS.contains(name)) {

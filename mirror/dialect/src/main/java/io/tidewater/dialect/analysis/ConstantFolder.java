@@ -112,7 +112,10 @@ final class ConstantFolder {
         return switch (node) {
             case Node.Text _, Node.Numeral _, Node.Truth _ -> whole(node, List.of());
             // A parameter is a constant only in some of a prepared statement's plans.
-            case Node.Parameter _ -> Folding.UNKNOWN;
+            case Node.Parameter(int index) -> {
+                analysis.literals.pin(index);
+                yield Folding.UNKNOWN;
+            }
             case Node.Subquery _, Node.Exists _, Node.ArrayQuery _ -> Folding.NEVER;
             case Node.Name name ->
                 scope.isTable(name)

@@ -90,7 +90,22 @@ final class ExpressionAnalyzer {
     }
 
     Expr planned(Expr value) {
-        return scope.arguments() == null && analysis.isReachable() ? computed(value) : value;
+        if (!isPlanned()) {
+            return value;
+        }
+        analysis.literals.note(value);
+        return computed(value);
+    }
+
+    private boolean isPlanned() {
+        return scope.arguments() == null && analysis.isReachable();
+    }
+
+    /** See {@link io.tidewater.dialect.function.LiteralOperands#noteDeciding}. */
+    void noteDeciding(Expr value) {
+        if (isPlanned()) {
+            analysis.literals.noteDeciding(value);
+        }
     }
 
     private static Expr computed(Expr value) {
@@ -194,7 +209,11 @@ final class ExpressionAnalyzer {
     }
 
     Expr condition(Expr value, String place) {
-        return Coercion.require(functions, value, SqlType.BOOL, place);
+        Expr condition = Coercion.require(functions, value, SqlType.BOOL, place);
+        if (isPlanned() && !place.equals("NOT")) {
+            analysis.literals.noteCondition(condition, place.equals("OR"));
+        }
+        return condition;
     }
 
     /** A condition within an expression, where a set is not allowed even if the expression is in a select list. */
@@ -458,6 +477,7 @@ final class ExpressionAnalyzer {
             Expr test = analysis.part(decided, () -> analyze(branch.condition()));
             Expr holds = subject == null ? condition(test, "CASE/WHEN") : equalIn("CASE", subject, test);
             conditions.add(holds);
+            noteDeciding(holds);
             boolean never = (holds instanceof Expr.Constant && !holds.equals(Core.TRUE)) || test.isNull();
             results.add(analysis.part(decided || never, () -> analyze(branch.result())));
             decided |= holds.equals(Core.TRUE);

@@ -308,6 +308,8 @@ final class FromAnalyzer {
         if (bounds.isEmpty() || !bounds.stream().allMatch(Expr::isKnownEarly)) {
             return Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(column)).asInput(functions);
         }
+        // Whether aggregates take it in order depends on its length.
+        bounds.forEach(analysis.literals::noteDeciding);
         var series = new Plan.Series(new Slot(SqlType.INT8), bounds);
         Expr step = bounds.getLast();
         SortKey order = step.constant() instanceof Long fixed

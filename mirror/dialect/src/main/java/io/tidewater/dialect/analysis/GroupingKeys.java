@@ -7,6 +7,7 @@ import io.tidewater.dialect.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The expressions that several grouping sets group by, each computed into a slot of its own. A set makes the keys that it
@@ -28,6 +29,9 @@ final class GroupingKeys {
     /** Returns what to group by. A column needs no slot of its own, since nothing else translates to it. */
     Expr add(Node written, Expr value) {
         Node bare = withoutIdleCasts(written, value);
+        if (value.isKnownEarly()) {
+            plain.analysis.literals.pinAll();
+        }
         if (bare instanceof Node.Name || value.isKnownEarly()) {
             return value;
         }
@@ -42,9 +46,19 @@ final class GroupingKeys {
     Optional<Expr> find(Node node) {
         return keys.stream()
                 .filter(key -> key.written.equals(node)
-                        || (key.form.equals(form(node)) && key.value.equals(plain.analyze(node))))
+                        || (key.form.equals(form(node)) && isSame(key.value, plain.analyze(node))))
                 .map(Key::computed)
                 .findFirst();
+    }
+
+    /** Two that differ only by parameters may have been the same with their literals. */
+    private boolean isSame(Expr key, Expr other) {
+        boolean same = key.equals(other);
+        if (!same && Set.copyOf(key.slots()).equals(Set.copyOf(other.slots()))) {
+            plain.analysis.literals.pinAllIn(key);
+            plain.analysis.literals.pinAllIn(other);
+        }
+        return same;
     }
 
     boolean isEmpty() {

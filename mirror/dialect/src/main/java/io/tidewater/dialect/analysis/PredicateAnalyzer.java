@@ -88,6 +88,9 @@ final class PredicateAnalyzer {
         if (!(test.value() instanceof Node.Row) && values.getFirst().type().is(Kind.RECORD)) {
             values = Core.fields(values.getFirst());
         }
+        if (values.stream().anyMatch(Core::returnsSet)) {
+            values.forEach(expressions::noteDeciding);
+        }
         if (values.stream().anyMatch(Core::returnsSet)
                 && values.stream()
                         .anyMatch(value -> value instanceof Expr.Constant && value.isNull() == test.negated())) {

@@ -162,7 +162,7 @@ final class SelectAnalyzer {
 
     private List<Expr> distinctOn(Query.Select select, ExpressionAnalyzer expressions) {
         return select.distinctOn().stream()
-                .map(node -> output(node, "DISTINCT ON").orElseGet(() -> expressions.analyze(node)))
+                .map(node -> output(node, "DISTINCT ON").orElseGet(() -> key(expressions, node)))
                 .toList();
     }
 
@@ -170,7 +170,7 @@ final class SelectAnalyzer {
 
         order = query.order().stream()
                 .map(item -> expressions.sortKey(
-                        item, output(item.value(), "ORDER BY").orElseGet(() -> expressions.analyze(item.value()))))
+                        item, output(item.value(), "ORDER BY").orElseGet(() -> key(expressions, item.value()))))
                 .toList();
     }
 
@@ -180,6 +180,7 @@ final class SelectAnalyzer {
 
     /** The place of the output column that a bare name or a position stands for. */
     private Optional<Integer> place(Node node, String clause) {
+        pinPosition(node);
 
         if (node instanceof Node.Numeral(String digits) && digits.matches("-?\\d{1,9}")) {
             int position = Integer.parseInt(digits);
@@ -201,13 +202,31 @@ final class SelectAnalyzer {
         return Optional.empty();
     }
 
+    private void pinPosition(Node node) {
+        if (node instanceof Node.Parameter(int index)) {
+            analysis.literals.pin(index);
+        } else if (node instanceof Node.Operator sign && sign.operands().size() == 1) {
+            pinPosition(sign.operands().getFirst());
+        }
+    }
+
+    /** A key that equals an output is computed once for both, which shows if it is volatile or a set. */
+    private Expr key(ExpressionAnalyzer expressions, Node node) {
+        Expr key = expressions.analyze(node);
+        if (Core.returnsSet(key) || Choices.isVolatile(key)) {
+            analysis.literals.pinAllIn(key);
+            columns.forEach(column -> analysis.literals.pinAllIn(column.value()));
+        }
+        return key;
+    }
+
     private List<List<Expr>> groupingSets(Query.Select select, ExpressionAnalyzer expressions, GroupingKeys computed) {
         return select.groupingSets().stream()
                 .map(set -> set.stream()
                         .map(node -> {
                             Optional<Integer> place = groupedOutput(node);
                             Expr key = place.map(index -> columns.get(index).value())
-                                    .orElseGet(() -> expressions.analyze(node));
+                                    .orElseGet(() -> key(expressions, node));
                             ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
                             if (!lifted.isEmpty()
                                     && !Collections.disjoint(Plan.slotsReadBy(List.of(key)), lifted.keySet())) {

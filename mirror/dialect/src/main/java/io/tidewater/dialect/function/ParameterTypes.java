@@ -16,7 +16,10 @@ public final class ParameterTypes {
 
     private final List<SqlType> types = new ArrayList<>();
 
-    public ParameterTypes(List<Integer> oids) {
+    private final LiteralOperands literals;
+
+    public ParameterTypes(List<Integer> oids, LiteralOperands literals) {
+        this.literals = literals;
         for (int oid : oids) {
             types.add(
                     oid == 0
@@ -28,7 +31,9 @@ public final class ParameterTypes {
     }
 
     public Expr refer(Functions functions, int index) {
-        if (index < 0 || index >= MAX_PARAMETERS) {
+        if (literals.has(index)) {
+            return literals.refer(functions, index);
+        } else if (index < 0 || index >= MAX_PARAMETERS) {
             throw new PgException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
         }
         types.addAll(Collections.nCopies(Math.max(index + 1 - types.size(), 0), SqlType.UNKNOWN));
@@ -38,6 +43,9 @@ public final class ParameterTypes {
 
     /** The parameter as the given type, which becomes its own if it has none yet. */
     Expr use(Functions functions, int index, SqlType type) {
+        if (literals.has(index)) {
+            return literals.use(functions, index, type);
+        }
         SqlType plain = type.plain();
         if (types.get(index).is(Kind.UNKNOWN)) {
             types.set(index, plain);

@@ -35,6 +35,7 @@ public final class Lexer {
     private final String sql;
     private final Supplier<LiteralRules> rules;
     private int at;
+    private int skippedStart;
 
     /** The last token as the usual rules spell it, if that differs. */
     private @Nullable String respelled;
@@ -90,17 +91,17 @@ public final class Lexer {
         int end = 0;
         int tokens = 0;
         while (true) {
-            Token token = lexer.next();
-            if (token.kind() != Kind.END && !token.isSymbol(";")) {
+            Kind kind = lexer.skip();
+            if (kind != Kind.END && sql.charAt(lexer.start()) != ';') {
                 if (start < 0) {
-                    start = token.start();
+                    start = lexer.start();
                     copied = start;
                 }
-                end = token.end();
+                end = lexer.end();
                 if (lexer.respelled != null) {
                     // Blanks keep the positions of later errors.
-                    head.append(sql, copied, token.start())
-                            .append(Strings.padEnd(lexer.respelled, end - token.start(), ' '));
+                    head.append(sql, copied, lexer.start())
+                            .append(Strings.padEnd(lexer.respelled, end - lexer.start(), ' '));
                     copied = end;
                 }
                 tokens++;
@@ -115,10 +116,41 @@ public final class Lexer {
                 tokens = 0;
                 start = -1;
             }
-            if (token.kind() == Kind.END) {
+            if (kind == Kind.END) {
                 return statements;
             }
         }
+    }
+
+    /** Like {@link #next}, but most tokens are never built. It lies between {@link #start} and {@link #end}. */
+    public Kind skip() {
+        skipBlanks();
+        respelled = null;
+        skippedStart = at;
+        char c = peek(0);
+        if (c == ',' || c == '(' || c == ')' || (c == '.' && !isDigit(peek(1)))) {
+            at++;
+            return Kind.SYMBOL;
+        }
+        if (startsWord(c)) {
+            int length = 0;
+            while (c <= Ascii.MAX && continuesWord(c)) {
+                c = peek(++length);
+            }
+            if (c <= Ascii.MAX && c != '\'' && c != '&') {
+                at += length;
+                return Kind.WORD;
+            }
+        }
+        return next().kind();
+    }
+
+    public int start() {
+        return skippedStart;
+    }
+
+    public int end() {
+        return at;
     }
 
     /** @throws PgException 42601 for text that is no token */
@@ -144,11 +176,12 @@ public final class Lexer {
 
     private void skipBlanks() {
         while (at < sql.length()) {
-            if (isSpace(peek(0))) {
+            char c = sql.charAt(at);
+            if (isSpace(c)) {
                 at++;
-            } else if (sql.startsWith("--", at)) {
+            } else if (c == '-' && peek(1) == '-') {
                 skipLineComment();
-            } else if (sql.startsWith("/*", at)) {
+            } else if (c == '/' && peek(1) == '*') {
                 skipBlockComment();
             } else {
                 return;
@@ -194,7 +227,7 @@ public final class Lexer {
             }
             return withNameCut(token(raw.kind(), Escapes.unicode(raw.text(), start), start));
         }
-        while (startsWord(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
+        while (continuesWord(peek(0))) {
             at++;
         }
         return name(Kind.WORD, sql.substring(start, at), start);
@@ -318,7 +351,9 @@ public final class Lexer {
                 }
             }
             // "a<-1" compares with minus one: only an operator with an unusual character may end in a sign.
-            if (sql.substring(start, at).chars().allMatch(part -> "+-*/<>=".indexOf(part) >= 0)) {
+            if (at - start > 1
+                    && (peek(-1) == '+' || peek(-1) == '-')
+                    && sql.substring(start, at).chars().allMatch(part -> "+-*/<>=".indexOf(part) >= 0)) {
                 while (at - start > 1 && (peek(-1) == '+' || peek(-1) == '-')) {
                     at--;
                 }
@@ -369,6 +404,10 @@ public final class Lexer {
 
     private static boolean startsWord(char c) {
         return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_' || c >= 0x80;
+    }
+
+    private static boolean continuesWord(char c) {
+        return startsWord(c) || isDigit(c) || c == '$';
     }
 
     private static PgException error(String message, int offset) {

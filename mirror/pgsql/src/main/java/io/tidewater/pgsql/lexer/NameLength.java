@@ -26,6 +26,9 @@ public enum NameLength {
     }
 
     private String head(String name, int mostBytes) {
+        if (name.length() <= (this == ONE_BYTE ? mostBytes : mostBytes / 3)) {
+            return name;
+        }
         int bytes = 0;
         for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
             bytes += width(name.codePointAt(at));

@@ -6,6 +6,7 @@ import io.tidewater.dialect.Translator;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
@@ -54,7 +55,10 @@ sealed interface Command {
     }
 
     static Command parse(String sql) {
-        return new Parser(TokenCursor.of(sql)).command();
+        Token first = new Lexer(sql).next();
+        return first.start() == 0 && (first.isKeyword("select") || first.isKeyword("with"))
+                ? new Select(sql)
+                : new Parser(TokenCursor.of(sql)).command();
     }
 
     final class Parser {

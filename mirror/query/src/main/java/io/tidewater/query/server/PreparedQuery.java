@@ -122,7 +122,7 @@ final class PreparedQuery {
     }
 
     private static List<SqlType> parameters(Translations.Translated translated) {
-        return translated.literals().isEmpty() ? translated.plan().translation().parameterTypes() : List.of();
+        return translated.plan().translation().parameterTypes();
     }
 
     private static boolean readAlike(Kind one, Kind other) {
@@ -153,6 +153,10 @@ final class PreparedQuery {
     /** As of its last run. The protocol layer refuses a result that differs from what the client was told. */
     List<Field> fields() {
         return fields;
+    }
+
+    boolean hasRun() {
+        return hasRun;
     }
 
     void ranWith(List<Field> current) {

@@ -48,7 +48,7 @@ public final class QueryBackend implements Backend {
                 maintained,
                 users,
                 status,
-                new Translations(),
+                new Translations(context.metrics()),
                 new Activity(context),
                 new Workload(context.environment()),
                 new QueryMeters(context.metrics()));

@@ -8,7 +8,6 @@ import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.shape.LiteralOperands;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.duckdb.DuckQuery;
 import io.tidewater.pgsql.PgException;
@@ -48,7 +47,7 @@ final class QueryPlan {
     private final List<Function<Rights, Optional<PgException>>> rules;
 
     private final Optional<KeyLookups.Prepared> lookup;
-    private final Supplier<Optional<LiteralOperands>> literalOperands;
+
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
     private volatile boolean brief;
@@ -59,7 +58,7 @@ final class QueryPlan {
         this.namespace = namespace;
         this.translation = translation;
         lookup = KeyLookups.Prepared.of(translation.plan(), namespace);
-        literalOperands = Suppliers.memoize(() -> LiteralOperands.of(translation));
+
         form = Suppliers.memoize(() -> StatementForm.of(sql));
         engineQuery = Job.queryOf(translation);
         fields = translation.columns().stream().map(namespace::field).toList();
@@ -128,10 +127,6 @@ final class QueryPlan {
 
     Optional<KeyLookups.Prepared> lookup() {
         return lookup;
-    }
-
-    Optional<LiteralOperands> literalOperands() {
-        return literalOperands.get();
     }
 
     DuckQuery engineQuery() {

@@ -209,8 +209,7 @@ final class QueryRunner implements AutoCloseable {
             }
             Translated translated = current(enter(Optional.ofNullable(snapshot).or(reads::likely)), query);
             QueryPlan plan = translated.plan();
-            IntFunction<@Nullable String> values =
-                    translated.literals().isEmpty() ? parameters::text : translated.literals()::get;
+            IntFunction<@Nullable String> values = translated.values(parameters);
             var scope = new StatementScope(
                     shared,
                     client,
@@ -294,7 +293,9 @@ final class QueryRunner implements AutoCloseable {
         Meaning meaning = conventions.meaning();
         Reading before = query.reading();
         if (meaning == before.meaning() && namespace == before.namespace()) {
-            shared.translations().keep(before.translated());
+            if (query.hasRun()) {
+                shared.translations().keep(before.translated());
+            }
             return before.translated();
         }
         Conventions.Times literals = before.meaning().conventions().times();

@@ -5,23 +5,28 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Translator;
-import io.tidewater.dialect.shape.LiteralOperands;
-import io.tidewater.dialect.shape.Template;
+import io.tidewater.dialect.function.LiteralOperands;
+import io.tidewater.dialect.literal.Template;
+import io.tidewater.dialect.literal.Variation;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.type.Values;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Translates each statement once for all sessions that give it the same meaning. */
 final class Translations {
@@ -69,15 +74,18 @@ final class Translations {
         QueryPlan plan() {
             QueryPlan known = plan.get();
             if (known == null) {
-                known = planOf(namespace, request);
+                known = find(namespace, request).plan;
                 plan = new SoftReference<>(known);
             }
             return known;
         }
 
-        /** The values of the plan's parameters, if those stand for the statement's literals. */
-        List<String> literals() {
-            return literals;
+        /** The values of the plan's parameters: the client's, and then those that stand for literals. */
+        IntFunction<@Nullable String> values(Values given) {
+            int first = literals.isEmpty()
+                    ? Integer.MAX_VALUE
+                    : request.parameterOids().size();
+            return index -> index < first ? given.text(index) : literals.get(index - first);
         }
 
         boolean isRepeatable() {
@@ -91,55 +99,36 @@ final class Translations {
     }
 
     /** @param characters what it counts as in the cache */
-    private record Cached(QueryPlan plan, int characters) {}
+    private record Cached(QueryPlan plan, LiteralOperands literals, int characters) {}
 
-    /** Which literals have differed among the statements that are otherwise alike. */
-    private static final class Variation {
-        private final Template first;
-        private final AtomicLong varying = new AtomicLong();
-
-        /** Parameters were tried, and one of them could not stand for its literal. */
-        volatile boolean hopeless;
-
-        Variation(Template first) {
-            this.first = first;
-        }
-
-        long add(Template another) {
-            return hopeless ? 0 : varying.accumulateAndGet(another.differences(first), (a, b) -> a | b);
-        }
-    }
-
-    private final Cache<List<String>, Variation> variations = Caffeine.newBuilder()
+    private final Counter made;
+    private final Cache<String, Variation> variations = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(MAX_CHARACTERS / 2)
-            .<List<String>, Variation>weigher((pieces, variation) ->
-                    256 * pieces.size() + 2 * variation.first.fill(0).sql().length())
-            .expireAfterAccess(Duration.ofMinutes(10))
+            .maximumWeight(2 * MAX_CHARACTERS)
+            .<String, Variation>weigher((_, variation) -> 512 + variation.characters())
+            .expireAfterAccess(RecurringCache.LIFETIME)
             .build();
-
     private final LoadingCache<Schemas, RelationNamespace> namespaces = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(16)
             .build(schemas -> new RelationNamespace(schemas.tables(), schemas.database()));
 
-    private final Cache<Translator.Request, Cached> plans = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(MAX_CHARACTERS)
-            .<Translator.Request, Cached>weigher((_, cached) -> cached.characters)
-            .expireAfterAccess(Duration.ofMinutes(10))
-            .build();
+    private final RecurringCache<Translator.Request, Cached> plans =
+            new RecurringCache<>(MAX_CHARACTERS, Cached::characters);
 
     private final Cache<Translator.Request, Lock> turns =
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
+    Translations(Metrics metrics) {
+        made = metrics.counter("translations");
+    }
 
     RelationNamespace namespace(Snapshot snapshot) {
         return namespaces.get(new Schemas(snapshot.tables(), snapshot.database()));
     }
 
     /**
-     * Literals that have been seen to vary become parameters, where that changes nothing. The others stay, since the
-     * engine does better with constants.
+     * Literals that have been seen to vary become parameters, where that changes nothing: see {@link Variation}.
      *
      * @param request its catalog must be one of the namespace's
      */
@@ -149,55 +138,59 @@ final class Translations {
             return asWritten(namespace, request);
         }
         Conventions conventions = request.conventions();
-        boolean mayShare = !template.literals().isEmpty()
-                && request.parameterOids().isEmpty()
-                && conventions.literals().equals(conventions.times());
-        Variation variation = mayShare ? variations.get(template.pieces(), _ -> new Variation(template)) : null;
-        long varying = variation == null ? 0 : variation.add(template);
-        if (variation == null || varying == 0) {
+        if (template.literals().isEmpty() || !conventions.literals().equals(conventions.times())) {
             return withConstants(namespace, request, template);
         }
-        Template.Filled filled = template.fill(varying);
-        Optional<Translated> shared = attempt(namespace, request.with(filled.sql(), filled.oids()));
-        Optional<LiteralOperands> operands =
-                shared.flatMap(found -> found.plan().literalOperands());
-        if (operands.filter(found -> found.accepts(filled.values())).isPresent()) {
-            return new Translated(
-                    shared.orElseThrow().request, shared.orElseThrow().plan(), filled.values());
+        Variation variation = variations.getIfPresent(template.skeleton());
+        if (variation != null) {
+            return withParameters(namespace, request, template, variation.add(template));
         }
-        Translated own = withConstants(namespace, request, template);
-        if (operands.isEmpty()) {
-            variation.hopeless = true;
-        }
-        return own;
+        Translated first = withConstants(namespace, request, template);
+        variations.asMap().putIfAbsent(template.skeleton(), new Variation(template));
+        return first;
     }
 
-    /** Notes that a session still runs it, so that later ones find the same plan. */
+    /** Notes that a session runs it again, so that later ones find the same plan. */
     void keep(Translated translated) {
-        var _ = plans.getIfPresent(translated.request);
+        var _ = plans.get(translated.request);
+    }
+
+    private Translated withParameters(
+            RelationNamespace namespace, Translator.Request request, Template template, Variation.Choice choice) {
+        if (choice.parameters() == 0) {
+            return withConstants(namespace, request, template);
+        }
+        Variation.Filled filled = choice.fill(request);
+        Cached shared;
+        try {
+            shared = find(namespace, filled.request());
+        } catch (PgException _) {
+            Translated own = withConstants(namespace, request, template);
+            choice.pinObstacles(request);
+            return own;
+        }
+        BitSet rejected = shared.literals.rejected(filled.values());
+        return rejected.isEmpty()
+                ? new Translated(filled.request(), shared.plan, filled.values())
+                : withParameters(namespace, request, template, choice.without(rejected));
     }
 
     /** An error must point into the client's own text. */
     private Translated withConstants(RelationNamespace namespace, Translator.Request request, Template template) {
-        return attempt(namespace, request.with(template.fill(0).sql(), request.parameterOids()))
-                .orElseGet(() -> asWritten(namespace, request));
-    }
-
-    private Optional<Translated> attempt(RelationNamespace namespace, Translator.Request request) {
         try {
-            return Optional.of(asWritten(namespace, request));
+            return asWritten(namespace, request.with(template.sql()));
         } catch (PgException _) {
-            return Optional.empty();
+            return asWritten(namespace, request);
         }
     }
 
     private Translated asWritten(RelationNamespace namespace, Translator.Request request) {
-        return new Translated(request, planOf(namespace, request), List.of());
+        return new Translated(request, find(namespace, request).plan, List.of());
     }
 
-    private QueryPlan planOf(RelationNamespace namespace, Translator.Request request) {
-        Cached known = plans.getIfPresent(request);
-        return (known != null ? known : translateOnce(namespace, request)).plan;
+    private Cached find(RelationNamespace namespace, Translator.Request request) {
+        Cached known = plans.get(request);
+        return known != null ? known : translateOnce(namespace, request);
     }
 
     /** On a new node a thousand sessions that each translated it would link the same code, and take a minute. */
@@ -205,10 +198,9 @@ final class Translations {
         Lock turn = turns.get(request, _ -> new ReentrantLock());
         boolean mine = awaitTurn(turn);
         try {
-            Cached known = plans.getIfPresent(request);
-            Cached made = known != null ? known : make(namespace, request);
+            Cached known = plans.get(request);
             // Sessions that translate it at the same time must end up with one plan, and so with one shape.
-            return plans.get(request, _ -> made);
+            return known != null ? known : plans.addIfAbsent(request, make(namespace, request));
         } finally {
             if (mine) {
                 turn.unlock();
@@ -227,11 +219,15 @@ final class Translations {
     }
 
     /** What translating has charged are its computed constants, which need be in neither text. */
-    private static Cached make(RelationNamespace namespace, Translator.Request request) {
+    private Cached make(RelationNamespace namespace, Translator.Request request) {
         long heldBefore = Work.heldBytes();
-        var plan = new QueryPlan(request.sql(), namespace, Translator.translate(request));
+        made.increment();
+        Translator.Shared shared = Translator.share(request);
+        var plan = new QueryPlan(request.sql(), namespace, shared.translation());
         long texts = (long) request.sql().length() + plan.translation().sql().length();
         return new Cached(
-                plan, Ints.saturatedCast(1024 + texts + (Work.heldBytes() - heldBefore) / BYTES_PER_CHARACTER));
+                plan,
+                shared.literals(),
+                Ints.saturatedCast(1024 + texts + (Work.heldBytes() - heldBefore) / BYTES_PER_CHARACTER));
     }
 }
