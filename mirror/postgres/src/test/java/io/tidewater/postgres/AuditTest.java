@@ -212,12 +212,19 @@ class AuditTest extends OnEachVersion {
         rig.start();
         var random = new Random(version);
         var steps = new AtomicInteger();
-        Eventually.until("many rows have been compared", () -> {
-            change(sizes, random, steps.incrementAndGet());
-            return steps.get() > 300 && rig.report().gauge("audited_rows_total").orElse(0) > 12_000;
-        });
+        while (steps.get() <= 300 || auditedRows() <= 12_000) {
+            double before = auditedRows();
+            Eventually.until("more rows have been compared", () -> {
+                change(sizes, random, steps.incrementAndGet());
+                return auditedRows() > Math.min(before, 12_000);
+            });
+        }
 
         rig.assertMirrored();
+    }
+
+    private double auditedRows() {
+        return rig.report().gauge("audited_rows_total").orElse(0);
     }
 
     private void change(Map<String, Integer> sizes, Random random, int step) {
