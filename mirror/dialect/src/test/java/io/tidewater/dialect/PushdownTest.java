@@ -15,7 +15,9 @@ import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.schema.Value;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +68,15 @@ class PushdownTest {
                 "SELECT * FROM (SELECT a.id, count(*) FROM b LEFT JOIN a ON a.id = b.id AND a.id = 7 GROUP BY ROLLUP (1)) v WHERE count > 0",
                 "SELECT * FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.id = b.id AND a.id = 7)",
                 "SELECT * FROM (SELECT id FROM b LIMIT 5) t WHERE id = 7",
+                "SELECT * FROM b WHERE id IN (SELECT 7 UNION SELECT owner FROM a)",
+                "SELECT * FROM b WHERE id IN (VALUES (7) UNION ALL SELECT owner FROM a)",
+                "SELECT * FROM b LEFT JOIN (VALUES (7)) v(n) ON id = n",
+                "SELECT * FROM b WHERE id NOT IN (SELECT 7)",
+                "SELECT * FROM b WHERE (id = 7) IS NOT TRUE",
+                "SELECT * FROM b WHERE coalesce(owner = 7, true)",
+                "SELECT * FROM b WHERE CASE WHEN now() IS NULL THEN id = now()::text::int ELSE true END",
+                "SELECT owner, count(*) FROM b GROUP BY ROLLUP (owner) HAVING owner IS NULL",
+                "WITH RECURSIVE r(n) AS (SELECT 7 UNION SELECT n + 1 FROM r WHERE n < 9) SELECT * FROM b JOIN r ON id = n",
                 "SELECT * FROM b WHERE at AT TIME ZONE note = '2024-01-01'",
                 "SELECT * FROM (SELECT id, rank() OVER (ORDER BY at) FROM b) t WHERE id = 7",
                 "SELECT * FROM (SELECT id, sum(amount::float8) OVER (ORDER BY at) FROM b) t WHERE id = 7",
@@ -101,6 +112,64 @@ class PushdownTest {
                 .isEmpty();
     }
 
+    /** Ways in which people and tools ask for one owner's rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM a WHERE owner::text = '5'",
+                "SELECT * FROM a WHERE owner = (SELECT 5)",
+                "SELECT * FROM a WHERE owner IN (SELECT 5)",
+                "SELECT * FROM a WHERE owner IN (VALUES (5))",
+                "SELECT * FROM a WHERE owner IN (SELECT unnest(ARRAY[5, 6]))",
+                "SELECT * FROM a WHERE owner IS NOT DISTINCT FROM 5",
+                "SELECT * FROM a WHERE (owner = 5) IS TRUE",
+                "SELECT * FROM a WHERE (owner = 5) = TRUE",
+                "SELECT * FROM a WHERE coalesce(owner = 5, false)",
+                "SELECT * FROM a WHERE (owner, note) = (5, 'x')",
+                "SELECT * FROM a WHERE (owner, note) IN ((5, 'x'), (5, 'y'))",
+                "SELECT * FROM a WHERE (owner = 5 AND note = 'x') OR (owner = 5 AND amount > 1)",
+                "SELECT * FROM a WHERE owner = 5 OR owner = 6",
+                "SELECT * FROM a WHERE CASE WHEN now() IS NULL THEN true ELSE owner = 5 END",
+                "WITH p AS (SELECT 5 AS t, now() AS n) SELECT * FROM a, p WHERE owner = p.t AND at < p.n",
+                "WITH p AS (SELECT 5 AS t) SELECT * FROM a WHERE owner = (SELECT t FROM p) UNION ALL SELECT * FROM b WHERE owner = (SELECT t FROM p)",
+                "WITH p(t) AS (VALUES (5)) SELECT * FROM a JOIN p ON owner = t",
+                "SELECT * FROM (VALUES (5), (6)) v(t) JOIN a ON owner = t",
+                "SELECT * FROM unnest(ARRAY[5, 6]) t LEFT JOIN a ON owner = t",
+                "SELECT * FROM b WHERE id = ANY (ARRAY(SELECT id FROM a WHERE owner = 5))",
+                "SELECT * FROM b WHERE id = ANY ((SELECT array_agg(id) FROM a WHERE owner = 5)::int8[])",
+                "SELECT * FROM b WHERE (id, at) IN (SELECT id, max(at) FROM a WHERE owner = 5 GROUP BY id)",
+                "SELECT * FROM a WHERE owner = 5 AND (EXISTS (SELECT FROM b WHERE b.id = a.id) OR note = 'x')",
+                "SELECT * FROM a LEFT JOIN (SELECT id, sum(amount) FROM b GROUP BY id) t USING (id) WHERE owner = 5",
+                "SELECT * FROM a LEFT JOIN (SELECT DISTINCT ON (note) note, at FROM b ORDER BY note, at) t USING (note) WHERE owner = 5",
+                "SELECT * FROM a LEFT JOIN LATERAL (SELECT json_agg(t) FROM (SELECT * FROM b WHERE b.id = a.id ORDER BY at LIMIT 3) t) j ON true WHERE owner = 5",
+                "SELECT * FROM a JOIN (SELECT id FROM b UNION ALL SELECT id FROM b) t USING (id) WHERE owner = 5",
+                "WITH t AS MATERIALIZED (SELECT * FROM a WHERE owner = 5) SELECT * FROM t JOIN b USING (id), t u",
+                "SELECT * FROM a JOIN b ON b.note = a.note::varchar WHERE a.owner = 5",
+                "SELECT * FROM a JOIN b ON (b.id, b.note) = (a.id, a.note) WHERE a.owner = 5",
+                "SELECT owner, count(*) FROM a GROUP BY owner HAVING owner = 5",
+                "SELECT * FROM (SELECT owner, note, count(*) FROM a GROUP BY owner, ROLLUP (note)) t WHERE owner = 5",
+                "SELECT * FROM (SELECT DISTINCT owner, note FROM a) t WHERE owner = 5"
+            })
+    void everyScanIsToldOfSomeValuesOrOfAScanThatIs(String sql) {
+        Translation translation = SmallCatalog.translate(sql);
+        List<Binding.ScanBounds> bounds =
+                translation.bind(new FixedExecution(List.of())).scans();
+        Set<Integer> narrow = new HashSet<>();
+        for (int round = 0; round < bounds.size(); round++) {
+            translation.scans().stream()
+                    .filter(scan -> listsValues(bounds.get(scan.index()).filter())
+                            || scan.semiJoins().stream().anyMatch(join -> narrow.contains(join.otherScan())))
+                    .forEach(scan -> narrow.add(scan.index()));
+        }
+        assertThat(narrow).as(sql).hasSameSizeAs(bounds);
+    }
+
+    private static boolean listsValues(Filter filter) {
+        return filter instanceof Filter.And and
+                ? and.terms().stream().anyMatch(Filter.In.class::isInstance)
+                : filter instanceof Filter.In;
+    }
+
     private static List<SemiJoin> semiJoinsOfB(String sql) {
         return SmallCatalog.translate(sql).scans().stream()
                 .filter(scan -> scan.table().name().equals("b"))
@@ -113,7 +182,7 @@ class PushdownTest {
         String sql =
                 "WITH twice AS (SELECT id, count(*) FROM b GROUP BY id) SELECT * FROM twice x, twice y WHERE x.id = 7 AND y.id = 8";
 
-        assertThat(bounds(sql, "b").filter()).isEqualTo(new Filter.Or(List.of(ID_IS_7, Filter.equal(ID, number(8)))));
+        assertThat(bounds(sql, "b").filter()).isEqualTo(new Filter.In(ID, List.of(number(7), number(8))));
     }
 
     @Test

@@ -1,8 +1,10 @@
 package io.tidewater.dialect.pushdown;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Drift;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
@@ -18,11 +20,13 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Filters on one column, for values that may be finer or larger than any that the column can hold. */
 record ColumnFilters(int id, SqlType type) {
     private static final int WIDE_BYTES = 16;
+    private static final Pattern PRINTED_UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
     /**
      * The greatest value of the column's form that is at most the one given.
@@ -118,6 +122,12 @@ record ColumnFilters(int id, SqlType type) {
 
     Filter startingWith(String prefix) {
         return Filter.startsWith(id, prefix.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Keeps at least the rows whose value is that of an integer or a UUID which is printed so. */
+    Filter printedAs(String text) {
+        Object value = type.is(Kind.UUID) ? (PRINTED_UUID.matcher(text).matches() ? text : null) : Longs.tryParse(text);
+        return value == null ? Filter.FALSE : among(List.of(value), false);
     }
 
     private Floor floor(Object value) {

@@ -27,11 +27,18 @@ sealed interface Condition {
 
     record Prefixed(Slot slot, Expr prefix) implements Condition {}
 
+    /** The slot, an integer or a UUID, is printed as the text. */
+    record Printed(Slot slot, Expr text) implements Condition {}
+
+    /** The query may never come to compute its operands, so it says nothing if one of them fails. */
+    record Hint(Condition condition) implements Condition {}
+
     default long size() {
         return switch (this) {
+            case Hint hint -> hint.condition.size();
             case All all -> all.terms.stream().mapToLong(Condition::size).sum();
             case Any any -> any.terms.stream().mapToLong(Condition::size).sum();
-            case Given _, Missing _, Compared _, Among _, Prefixed _ -> 1;
+            case Given _, Missing _, Compared _, Among _, Prefixed _, Printed _ -> 1;
         };
     }
 
@@ -41,7 +48,8 @@ sealed interface Condition {
             case All all -> all.terms.stream().anyMatch(Condition::acceptsNulls);
             case Any any -> any.terms.stream().anyMatch(Condition::acceptsNulls);
             case Missing missing -> missing.isNull;
-            case Given _, Compared _, Among _, Prefixed _ -> false;
+            case Given _, Compared _, Among _, Prefixed _, Printed _ -> false;
+            case Hint hint -> hint.condition.acceptsNulls();
         };
     }
 }

@@ -1,15 +1,19 @@
 package io.tidewater.dialect.pushdown;
 
+import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Drift;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /** Reads the strongest {@link Condition} on some slots that an expression implies. */
 final class ConditionReader {
@@ -81,7 +85,69 @@ final class ConditionReader {
         }
         Optional<Condition> test = test(expression, negated);
         exact &= test.isPresent();
-        return test.orElse(Condition.All.ALWAYS);
+        return test.or(() -> implied(expression, negated)
+                        .filter(found -> !found.equals(Condition.All.ALWAYS))
+                        .map(Condition.Hint::new))
+                .orElse(Condition.All.ALWAYS);
+    }
+
+    /** For the forms of which a scan can test only a part. */
+    private Optional<Condition> implied(Expr expression, boolean negated) {
+        List<Expr> parts = expression.children();
+        if (negated) {
+            return expression.isCallOf(Core.IS_DISTINCT) ? eitherWay(parts, this::same) : Optional.empty();
+        } else if (Comparison.of(expression).equals(Optional.of(Comparison.EQUAL))) {
+            return eitherWay(
+                    parts,
+                    (value, other) -> other.equals(Core.TRUE) ? Optional.of(read(value)) : printed(value, other));
+        } else if (expression.isCallOf(Core.COALESCE)) {
+            return Optional.of(read(Core.or(parts)));
+        }
+        return expression.isCallOf(Core.CASE) ? Optional.of(chosen(parts)) : Optional.empty();
+    }
+
+    private static Optional<Condition> eitherWay(List<Expr> pair, BiFunction<Expr, Expr, Optional<Condition>> read) {
+        return read.apply(pair.getFirst(), pair.getLast()).or(() -> read.apply(pair.getLast(), pair.getFirst()));
+    }
+
+    private Optional<Condition> same(Expr value, Expr other) {
+        if (other.equals(Core.TRUE)) {
+            return Optional.of(read(value));
+        }
+        return own(value)
+                .filter(_ -> other.isKnownEarly())
+                .map(slot -> new Condition.Any(List.of(
+                        new Condition.Compared(slot, Drift.NONE, Comparison.EQUAL, other),
+                        new Condition.All(
+                                List.of(new Condition.Given(Core.isNull(other)), new Condition.Missing(slot, true))))));
+    }
+
+    private Optional<Condition> printed(Expr value, Expr text) {
+        return Origin.unchanged(value) instanceof Call call
+                        && FunctionTable.nameOf(call.operation()).equals("#print")
+                        && text.isKnownEarly()
+                ? own(call.argument(0))
+                        .filter(slot -> slot.equals(call.argument(0))
+                                && (slot.type().kind().isInteger()
+                                        || slot.type().is(Kind.UUID)))
+                        .map(slot -> new Condition.Printed(slot, text))
+                : Optional.empty();
+    }
+
+    /** A CASE holds only where one of its results does, and none before that is chosen for all rows. */
+    private Condition chosen(List<Expr> parts) {
+        Condition rest = read(parts.getLast());
+        for (int i = parts.size() - 3; i >= 0; i -= 2) {
+            Expr when = parts.get(i);
+            if (!when.isKnownEarly()) {
+                return Condition.All.ALWAYS;
+            }
+            var otherwise = new Condition.Given(Call.of(Core.IS_DISTINCT, SqlType.BOOL, when, Core.TRUE));
+            rest = new Condition.Any(List.of(
+                    new Condition.All(List.of(new Condition.Given(when), new Condition.Hint(read(parts.get(i + 1))))),
+                    new Condition.All(List.of(otherwise, new Condition.Hint(rest)))));
+        }
+        return rest;
     }
 
     private Optional<Condition> test(Expr expression, boolean negated) {

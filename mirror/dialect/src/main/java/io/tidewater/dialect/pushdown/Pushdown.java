@@ -3,6 +3,7 @@ package io.tidewater.dialect.pushdown;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Barrier;
+import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -30,12 +31,17 @@ public final class Pushdown {
     private record Fact(Slot slot, Condition condition) {}
 
     private static final int MAX_UNITED_TERMS = 256;
+    private static final int MAX_WRITTEN_TERMS = 10_000;
     private static final Set<AggregateFunction> PICKING = Set.of(AggregateFunction.MIN, AggregateFunction.MAX);
 
     private final List<Plan.Scan> scans;
     private final Map<Slot, Integer> scanOf = new HashMap<>();
     private final List<ScanHints> hints = new ArrayList<>();
     private final List<Fact> facts = new ArrayList<>();
+
+    /** Conditions by which slots are only narrowed: those of values that the statement writes out. */
+    private final List<Fact> written = new ArrayList<>();
+
     private final Flow flow = new Flow();
 
     private final Map<CommonTable, Set<Plan.Reference>> references = new HashMap<>();
@@ -94,7 +100,7 @@ public final class Pushdown {
                 grouping.keys()
                         .forEach(key -> Origin.exactly(key.value()).ifPresent(input -> {
                             flow.feeds(here(input), here(key.slot()));
-                            if (grouping.sets().size() == 1
+                            if (grouping.sets().stream().allMatch(set -> set.contains(key.slot()))
                                     && grouping.from().slots().contains(input)) {
                                 flow.passesDown(here(key.slot()), here(input));
                             }
@@ -113,7 +119,27 @@ public final class Pushdown {
             }
             case Plan.Combination combination -> arms.addAll(combination.inputs());
             case Plan.Reference reference -> refer(reference);
-            case Plan.Scan _, Plan.Values _, Plan.Series _ -> {}
+            case Plan.Values values -> {
+                for (int i = 0; i < values.slots().size(); i++) {
+                    int column = i;
+                    write(
+                            values.slots().get(i),
+                            values.rows().stream().map(row -> row.get(column)).toList());
+                }
+            }
+            case Plan.Scan _, Plan.Series _ -> {}
+        }
+    }
+
+    /** The slot has no other values than these. */
+    private void write(Slot slot, List<Expr> values) {
+        boolean unnests = values.size() == 1 && values.getFirst().isCallOf(Core.UNNEST);
+        List<Expr> operands = unnests ? values.getFirst().children() : values;
+        if (ColumnFilters.canFilter(slot.type())
+                && operands.stream().allMatch(Expr::isKnownEarly)
+                && operands.stream().mapToLong(Call::size).sum() <= MAX_WRITTEN_TERMS) {
+            Expr array = unnests ? operands.getFirst() : Core.array(slot.type(), operands);
+            written.add(new Fact(here(slot), new Condition.Hint(new Condition.Among(slot, false, array))));
         }
     }
 
@@ -157,6 +183,14 @@ public final class Pushdown {
                 && WindowedSlots.windows(select).isEmpty()) {
             // It only adds computed columns or a condition to its input's own slots.
             restrictScans(conjuncts, select.from(), padded);
+        } else if (item instanceof Plan.Grouping grouping && grouping.sets().size() == 1) {
+            List<Slot> keys = grouping.sets().getFirst();
+            restrictScans(
+                    conjuncts.stream()
+                            .filter(test -> !test.slots().isEmpty() && keys.containsAll(test.slots()))
+                            .toList(),
+                    grouping.from(),
+                    padded);
         } else if (item instanceof Plan.Scan scan && scans.contains(scan)) {
             var reader = new ConditionReader(scan.slots());
             conjuncts.stream()
@@ -169,12 +203,18 @@ public final class Pushdown {
     private void equate(Expr conjunct, Set<Slot> prunable) {
         if (Comparison.of(conjunct).equals(Optional.of(Comparison.EQUAL))) {
             equate(conjunct.children().get(0), conjunct.children().get(1), prunable);
+        } else if (conjunct.isCallOf(Core.IN_ARRAY)) {
+            Origin.exactly(conjunct.children().getFirst())
+                    .filter(prunable::contains)
+                    .ifPresent(slot -> SubqueryValues.elementsOf(
+                                    conjunct.children().getLast())
+                            .ifPresent(elements -> flow.matches(here(elements), here(slot))));
         }
     }
 
     private void equate(Expr first, Expr second, Set<Slot> prunable) {
-        valueOf(first)
-                .ifPresent(left -> valueOf(second).ifPresent(right -> {
+        SubqueryValues.valueOf(first)
+                .ifPresent(left -> SubqueryValues.valueOf(second).ifPresent(right -> {
                     if (prunable.contains(right)) {
                         flow.matches(here(left), here(right));
                     }
@@ -182,30 +222,6 @@ public final class Pushdown {
                         flow.matches(here(right), here(left));
                     }
                 }));
-    }
-
-    /** The slot that has the expression's value: one of the row, or the column of a subquery. */
-    private static Optional<Slot> valueOf(Expr expression) {
-        return Origin.unchanged(expression) instanceof Expr.Subquery subquery
-                ? Optional.of(subquery.query())
-                        // A second row is an error, which would go unseen if no row were left to compare with it.
-                        .filter(query -> subquery.form() == Expr.Subquery.Form.SCALAR
-                                && (query.hasAtMostOneRow() || readsOneKey(query)))
-                        .map(query -> query.slots().getFirst())
-                : Origin.exactly(expression);
-    }
-
-    private static boolean readsOneKey(Plan.Select query) {
-        return query.from() instanceof Plan.Scan scan
-                && query.expressions().stream().noneMatch(Core::returnsSet)
-                && ScanConditions.coversKey(
-                        scan,
-                        query.where().stream()
-                                .flatMap(test -> test.slots().stream()
-                                        .filter(slot ->
-                                                scan.slots().contains(slot) && KeyFilter.fixes(scan, slot, test)))
-                                .map(Expr.class::cast)
-                                .toList());
     }
 
     /** The rows of {@code own} matter only where the subquery finds a partner for them. */
@@ -228,6 +244,9 @@ public final class Pushdown {
         Plan.Arrangement arrangement = select.arrangement();
         List<Slot> inputs = select.from().slots();
         for (Projection output : select.outputs()) {
+            if (!arms.contains(select)) {
+                write(output.slot(), List.of(output.value()));
+            }
             Origin.exactly(output.value()).ifPresent(input -> {
                 if (!arms.contains(select)) {
                     flow.feeds(here(input), here(output.slot()));
@@ -309,15 +328,18 @@ public final class Pushdown {
                 .ifPresent(slot -> hints.get(scans.indexOf(scan)).limit(first.with(slot), arrangement));
     }
 
-    private void spread() {
-        for (Fact fact : facts) {
-            for (Slot target : flow.prunable(fact.slot, true)) {
-                Integer index = scanOf.get(target);
-                if (index != null && !target.equals(fact.slot)) {
-                    hints.get(index).add(fact.condition, target);
-                }
+    private void spread(Fact fact, boolean isPrunable) {
+        for (Slot target : flow.prunable(fact.slot, isPrunable)) {
+            Integer index = scanOf.get(target);
+            if (index != null && !target.equals(fact.slot)) {
+                hints.get(index).add(fact.condition, target);
             }
         }
+    }
+
+    private void spread() {
+        facts.forEach(fact -> spread(fact, true));
+        written.forEach(fact -> spread(fact, false));
         for (int source = 0; source < scans.size(); source++) {
             for (Slot slot : scans.get(source).slots()) {
                 for (Slot target : flow.prunable(slot, false)) {
