@@ -1,4 +1,6 @@
 package io.tidewater.apply;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.base.Position;
 
 import static io.tidewater.apply.Family.BODY;
 import static io.tidewater.apply.Family.ID;
@@ -251,6 +253,31 @@ class TenantRunsTest {
             ask(IndexRequest.use(TASKS, OWNER));
         }
         assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL)).containsEntry(1L, Labels.NONE);
+    }
+
+    @Test
+    void aLargeParentTableIsReadWholeOnlyForManyChildren() {
+        int projects = 150_000;
+        mirror.batches.define(family.tables());
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, projects), project -> project % 200);
+        write(TASKS, Operation.INSERT, IntStream.of(0, projects - 1), task -> task);
+        mirror.round();
+        ask(Family.byTenant(TASKS));
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL).values()).containsExactlyInAnyOrder(Labels.NONE, 199L);
+
+        write(TASKS, Operation.INSERT, IntStream.range(1, 600), task -> task * 250);
+        mirror.round();
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL).values()).hasSize(601).doesNotContain(Labels.NONE);
+    }
+
+    @Test
+    void childrenStayCoveredWhileTheirParentIsHeld() {
+        load();
+        ask(Family.byTenant(TASKS));
+        mirror.batches.publish(List.of(new SchemaChange.Copying(new Position(mirror.batches.last().through().value() + 1), PROJECTS, true)), List.of());
+        write(TASKS, Operation.UPDATE, IntStream.range(0, 10), task -> task);
+        mirror.round();
+        assertThat(index(TASKS).uncovered(mirror.state().table(TASKS))).isEmpty();
     }
 
     private void alter(int tableId, Function<Column, Stream<Column>> change) {

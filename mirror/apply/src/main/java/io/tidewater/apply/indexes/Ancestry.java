@@ -27,20 +27,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the tenants of a child table's rows in its ancestors' target files. Labels are hints, so its work is bounded by the
- * children that it is asked about: it reads the parents that were written nearest to them first, and then gives up.
+ * children that it is asked about: it reads the parents that were written nearest to them first, and the rest only for many.
  */
 record Ancestry(List<Step> steps) {
     record Step(TableState table, Column join, Column next) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Ancestry.class);
 
-    /** About a tenth of a second. */
-    private static final int LEAST_PARENTS_READ = 2_000_000;
+    private static final int NEAR_PARENTS_PER_CODE = 32;
 
-    private static final int PARENTS_READ_PER_CODE = 32;
-
-    /** Opening a file costs about as much as reading so many rows. */
-    private static final int ROWS_PER_FILE = 4096;
+    /** It reads all the rest if that is no more than this for each code that it still lacks, which costs about as much as two entries. */
+    private static final int FAR_PARENTS_PER_CODE = 256;
 
     private static final int FILES_AT_ONCE = 8;
 
@@ -115,14 +112,16 @@ record Ancestry(List<Step> steps) {
         private final List<ColumnStats> ranges;
         private final CodeMap found = new CodeMap();
         private final List<ColumnStats> foundRanges = new ArrayList<>();
-        private long rowsLeft;
+        private long nearRowsLeft;
+        private long unreadRows;
+        private boolean readsAll;
 
         Search(Workbench bench, Step step, CodeMap wanted, List<ColumnStats> ranges) {
             this.bench = bench;
             this.step = step;
             this.wanted = wanted;
             this.ranges = ranges;
-            rowsLeft = LEAST_PARENTS_READ + (long) PARENTS_READ_PER_CODE * wanted.size();
+            nearRowsLeft = 2 * bench.limits().sliceRows() + (long) NEAR_PARENTS_PER_CODE * wanted.open();
         }
 
         void run(DeleteVectors vectors, Lineage near) {
@@ -130,9 +129,10 @@ record Ancestry(List<Step> steps) {
                     .filter(file -> mayMatch(file.file().stats(step.join)))
                     .sorted(Comparator.comparingLong(file -> distance(file.lineage(), near)))
                     .toList();
+            unreadRows = files.stream().mapToLong(file -> file.file().rows()).sum();
             for (List<TargetFile> some : Lists.partition(files, FILES_AT_ONCE)) {
                 for (GroupReader reader : bench.request(some, file -> new GroupReader(bench, vectors, file))) {
-                    rowsLeft -= ROWS_PER_FILE;
+                    nearRowsLeft -= GroupReader.ROWS_PER_FILE;
                     List<RowGroup> groups = reader.groups().reversed().stream()
                             .filter(group -> mayMatch(group.stats(step.join)))
                             .toList();
@@ -158,12 +158,14 @@ record Ancestry(List<Step> steps) {
             if (any) {
                 foundRanges.add(group.stats(step.next));
             }
-            rowsLeft -= group.rows();
+            nearRowsLeft -= group.rows();
+            unreadRows -= group.rows();
             return !isOver();
         }
 
         private boolean isOver() {
-            return rowsLeft <= 0 || wanted.isAnswered();
+            readsAll |= nearRowsLeft <= 0 && unreadRows <= (long) FAR_PARENTS_PER_CODE * wanted.open();
+            return wanted.open() == 0 || (nearRowsLeft <= 0 && !readsAll);
         }
 
         private boolean mayMatch(ColumnStats parents) {

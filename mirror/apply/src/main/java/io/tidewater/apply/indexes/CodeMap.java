@@ -56,12 +56,9 @@ final class CodeMap {
         return true;
     }
 
-    boolean isAnswered() {
-        return answered == size;
-    }
-
-    int size() {
-        return size;
+    /** How many have no answer. */
+    int open() {
+        return size - answered;
     }
 
     /** {@link Labels#NONE} for those that have none. */

@@ -21,6 +21,9 @@ final class GroupReader {
         boolean accept(RowGroup group, RowBlock rows, int[] live);
     }
 
+    /** Opening a file costs about as much as reading so many rows. */
+    static final int ROWS_PER_FILE = 4096;
+
     private static final int MOST_RANGE_BYTES = 4 << 20;
 
     private final Workbench bench;

@@ -171,7 +171,7 @@ public final class IndexBuilder {
         return plan.small.size() + plan.large.size();
     }
 
-    /** Among small jobs, what has waited longest comes first. Among large ones, what ends soonest. */
+    /** Among small jobs, what helps queries most comes first. Among large ones, what ends soonest. */
     private synchronized Plan claim(int threads, Function<RunPlanner, List<Job>> jobsOf) {
         MirrorState state = committer.state();
         List<Job> due = state.tables().values().stream()
@@ -188,7 +188,7 @@ public final class IndexBuilder {
                 state,
                 due.stream()
                         .filter(job -> job.bytes() <= load)
-                        .sorted(Comparator.comparingLong(IndexBuilder::firstNewFile))
+                        .sorted(Comparator.comparingLong(Job::gain).reversed())
                         .limit(SMALL_JOBS_AT_ONCE)
                         .toList(),
                 due.stream()
@@ -209,21 +209,11 @@ public final class IndexBuilder {
         return !busy.contains(file) && !refused.contains(file);
     }
 
-    /** The oldest file that has no run, or else the newest. */
-    private static long firstNewFile(Job job) {
-        return job.files().stream()
-                .filter(file ->
-                        job.replaced().stream().noneMatch(run -> run.fileIds().contains(file.id())))
-                .findFirst()
-                .orElse(job.files().getLast())
-                .id();
-    }
-
-    /** A child's waits for the copies of its ancestors, without which its rows would find no tenant. */
+    /** A child's first run waits for the copies of its ancestors, without which its rows would find no tenant. */
     private static Stream<TableIndex> buildable(MirrorState state, TableState table) {
         return table.indexes().values().stream()
                 .filter(index -> Ancestry.of(state, table, index.definition())
-                        .filter(ancestry -> !ancestry.isBeingCopied())
+                        .filter(ancestry -> !ancestry.isBeingCopied() || !index.runs().isEmpty())
                         .isPresent());
     }
 

@@ -103,7 +103,7 @@ public final class IndexRunWriter {
                         threads,
                         load -> bench.index(
                                 load.stream().anyMatch(share -> loads.isHeavy(share.file())),
-                                () -> sort(load, single, refused)))
+                                () -> sort(load, single, Math.max(1, threads / unsorted.size()), refused)))
                 .forEach(load -> load.ifPresent(sorted::add));
         if (!refused.isEmpty()) {
             return new Outcome(Optional.empty(), List.copyOf(refused));
@@ -142,7 +142,7 @@ public final class IndexRunWriter {
     }
 
     /** Once any file is refused, it only looks for others that are. */
-    private Optional<Sorted> sort(List<Loads.Share> load, boolean last, Set<Long> refused) {
+    private Optional<Sorted> sort(List<Loads.Share> load, boolean last, int threads, Set<Long> refused) {
         List<GroupReader> readers = bench.request(load, share -> new GroupReader(bench, vectors, share.file()));
         List<RowBlock> blocks = new ArrayList<>();
         List<ColumnStats> ranges = new ArrayList<>();
@@ -171,7 +171,7 @@ public final class IndexRunWriter {
                     .orElseThrow();
             links.add(RowPicks.of(label(blocks, ranges, written)));
         }
-        return Optional.of(store(layout.sort(blocks), links::iterator, last));
+        return Optional.of(store(layout.sort(blocks), links::iterator, last, threads));
     }
 
     private RowBlock entries(int place, RowGroup group, RowBlock block, int[] live) {
@@ -208,13 +208,13 @@ public final class IndexRunWriter {
     private Sorted mergeAll(List<Sorted> inputs, int threads) {
         int most = bench.limits().mergedAtOnce();
         return inputs.size() <= most
-                ? merge(inputs, true)
+                ? merge(inputs, true, threads)
                 : mergeAll(
-                        bench.computeAside(Lists.partition(inputs, most), threads, some -> merge(some, false)),
+                        bench.computeAside(Lists.partition(inputs, most), threads, some -> merge(some, false, 1)),
                         threads);
     }
 
-    private Sorted merge(List<Sorted> inputs, boolean last) {
+    private Sorted merge(List<Sorted> inputs, boolean last, int threads) {
         return store(
                 layout.merge(inputs.stream()
                         .map(input -> Iterators.transform(
@@ -223,14 +223,14 @@ public final class IndexRunWriter {
                 () -> EntryLayout.LINKS.merge(inputs.stream()
                         .<Iterator<RowBlock>>map(input -> new PageStream(bench, input.links, Labels.LINK_COLUMNS))
                         .toList()),
-                last);
+                last, threads);
     }
 
-    private Sorted store(Iterator<RowPicks> entries, Supplier<Iterator<RowPicks>> links, boolean last) {
+    private Sorted store(Iterator<RowPicks> entries, Supplier<Iterator<RowPicks>> links, boolean last, int threads) {
         Outputs outputs = new Outputs(bench, names);
         var sorted = new Sorted(
-                new PartWriter(bench.limits(), layout, outputs, last).write(entries),
-                new PartWriter(bench.limits(), EntryLayout.LINKS, outputs, last).write(links.get()),
+                new PartWriter(bench, layout, outputs, last, threads).write(entries),
+                new PartWriter(bench, EntryLayout.LINKS, outputs, last, threads).write(links.get()),
                 UnaryOperator.identity());
         outputs.finish();
         return sorted;

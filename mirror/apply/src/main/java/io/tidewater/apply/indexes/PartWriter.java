@@ -1,4 +1,8 @@
 package io.tidewater.apply.indexes;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.parquet.EncodedFile;
 
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Outputs;
@@ -30,14 +34,20 @@ final class PartWriter {
     /** A merge holds the directory of one part of each run. */
     private static final int MOST_PART_PAGES = 1024;
 
+    /** Each thread encodes pages that take this share of a load at a time. */
+    private static final int LOAD_SHARE = 16;
+
+    private final Workbench bench;
     private final EntryLayout layout;
     private final Outputs outputs;
+    private final int threads;
     private final int pageRows;
     private final long sharedBytes;
-    private final long partBytes;
-    private final ParquetWriter page;
     private final List<DataFile> parts = new ArrayList<>();
     private IndexPages part;
+    private final List<List<RowPicks>> waiting = new ArrayList<>();
+    private long waitingBytes;
+    private List<RowPicks> page = new ArrayList<>();
     private int rows;
     private long stringBytes;
     private boolean shared;
@@ -45,22 +55,23 @@ final class PartWriter {
     private int lastRow;
 
     /** @param searched false for entries that will only be merged, which need no small pages */
-    PartWriter(Limits limits, EntryLayout layout, Outputs outputs, boolean searched) {
+    PartWriter(Workbench bench, EntryLayout layout, Outputs outputs, boolean searched, int threads) {
+        this.bench = bench;
         this.layout = layout;
         this.outputs = outputs;
-        pageRows = Math.clamp(limits.fileBytes() / 512, LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
+        this.threads = threads;
+        pageRows = Math.clamp(bench.limits().fileBytes() / 512, LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
         sharedBytes = searched ? (long) SHARED_BYTES_PER_ROW * pageRows : Integer.MAX_VALUE;
-        partBytes = limits.fileBytes() / 4;
-        page = new ParquetWriter(
-                layout.columns(),
-                List.of(layout.columns().get(layout.sortPlace()).id()));
         part = new IndexPages(layout.bounded());
     }
 
     /** It is called once. */
     List<DataFile> write(Iterator<RowPicks> sorted) {
         sorted.forEachRemaining(this::add);
-        endPage();
+        if (rows > 0) {
+            endPage();
+        }
+        encodeWaiting();
         endPart();
         return parts;
     }
@@ -71,13 +82,12 @@ final class PartWriter {
                 .filter(place -> !layout.columns().get(place).type().isLong())
                 .mapToObj(picks::vectors)
                 .toArray(ColumnVector[][]::new);
-        long rowBytes = (long) Long.BYTES * layout.columns().size();
         int appended = 0;
         for (int at = 0; at < picks.size(); at++) {
             int block = picks.blockOf()[at];
             int row = picks.rowOf()[at];
             if (rows > 0) {
-                long bytes = rows * rowBytes + stringBytes;
+                long bytes = pageBytes();
                 boolean ends = rows == pageRows || stringBytes >= MOST_PAGE_STRING_BYTES;
                 if (same(lastVector, lastRow, values[block], row)) {
                     ends |= shared && bytes >= 2 * sharedBytes;
@@ -93,7 +103,7 @@ final class PartWriter {
                     shared = true;
                 }
                 if (ends) {
-                    page.append(picks.slice(appended, at));
+                    page.add(picks.slice(appended, at));
                     appended = at;
                     endPage();
                 }
@@ -105,7 +115,7 @@ final class PartWriter {
             lastVector = values[block];
             lastRow = row;
         }
-        page.append(picks.slice(appended, picks.size()));
+        page.add(picks.slice(appended, picks.size()));
     }
 
     private static boolean same(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
@@ -121,17 +131,44 @@ final class PartWriter {
         return ((LongVector) left).get(leftRow) == ((LongVector) right).get(rightRow);
     }
 
+    private long pageBytes() {
+        return (long) Long.BYTES * layout.columns().size() * rows + stringBytes;
+    }
+
     private void endPage() {
-        if (rows > 0) {
-            part.add(page.finishPage());
-        }
+        waiting.add(page);
+        waitingBytes += pageBytes();
+        page = new ArrayList<>();
         rows = 0;
         stringBytes = 0;
         shared = false;
-        if (part.size() >= partBytes || part.pageCount() == MOST_PART_PAGES) {
-            endPart();
+        if (waitingBytes >= threads * bench.limits().sortedBytes() / LOAD_SHARE) {
+            encodeWaiting();
         }
-        Entries.letOthersRun();
+    }
+
+    /** Encoding is four fifths of the work of a merge, and the only part of it that threads can share. */
+    private void encodeWaiting() {
+        List<List<List<RowPicks>>> shares = Lists.partition(List.copyOf(waiting), Math.max(1, Math.ceilDiv(waiting.size(), threads)));
+        for (EncodedFile encoded : Iterables.concat(bench.computeAside(shares, threads, this::encode))) {
+            part.add(encoded);
+            if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PART_PAGES) {
+                endPart();
+            }
+        }
+        waiting.clear();
+        waitingBytes = 0;
+    }
+
+    private List<EncodedFile> encode(List<List<RowPicks>> pages) {
+        var writer = new ParquetWriter(layout.columns(), List.of(layout.columns().get(layout.sortPlace()).id()));
+        List<EncodedFile> encoded = new ArrayList<>();
+        for (List<RowPicks> pieces : pages) {
+            pieces.forEach(writer::append);
+            encoded.add(writer.finishPage());
+            Entries.letOthersRun();
+        }
+        return encoded;
     }
 
     private void endPart() {

@@ -23,8 +23,9 @@ final class RunPlanner {
      * A run to write for these files, in the place of some that exist. It is plain data, and needs nothing of the committer.
      *
      * @param bytes what sorting it in memory would take
+     * @param gain about how many rows it saves a lookup from scanning
      */
-    record Job(int tableId, IndexDefinition index, List<TargetFile> files, List<IndexRun> replaced, long bytes) {}
+    record Job(int tableId, IndexDefinition index, List<TargetFile> files, List<IndexRun> replaced, long bytes, long gain) {}
 
     /** A merge of large runs sends gigabytes through the store, to save a lookup a few requests that run side by side. */
     private static final int LARGE_FAN_IN = 8;
@@ -155,6 +156,7 @@ final class RunPlanner {
                         .map(Sized::run)
                         .sorted(Comparator.comparingLong(IndexRun::id))
                         .toList(),
-                files.stream().mapToLong(loads::bytes).sum());
+                files.stream().mapToLong(loads::bytes).sum(),
+                uncovered.stream().mapToLong(TargetFile::liveRows).sum() + (long) GroupReader.ROWS_PER_FILE * (uncovered.size() + runs.size()));
     }
 }
