@@ -1,7 +1,7 @@
 package io.tidewater.apply;
 
 import io.tidewater.apply.work.Limits;
-import io.tidewater.base.Environment;import io.tidewater.testkit.FaultyStore;import io.tidewater.testkit.S3Delays;
+import io.tidewater.base.Environment;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
@@ -19,6 +19,8 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.S3Delays;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -35,9 +37,22 @@ import java.util.stream.LongStream;
  */
 final class TenantRunsBenchmark {
     private static final int LINES = 22;
-    private static final List<Duty> UPKEEP = List.of(Duty.CHOOSE_INDEXES, Duty.BUILD_INDEXES, Duty.MERGE_INDEXES, Duty.MERGE_LARGE_INDEXES);
+    private static final List<Duty> UPKEEP =
+            List.of(Duty.CHOOSE_INDEXES, Duty.BUILD_INDEXES, Duty.MERGE_INDEXES, Duty.MERGE_LARGE_INDEXES);
     private static final TableSchema ORDERS = table(1, 1, Kind.BIGINT, Kind.INTEGER, Kind.TEXT, Kind.TIMESTAMPTZ);
-    private static final TableSchema ORDER_LINES = table(2, 2, Kind.BIGINT, Kind.INTEGER, Kind.TEXT, Kind.TEXT, Kind.TEXT, Kind.INTEGER, Kind.BIGINT, Kind.BIGINT, Kind.BIGINT, Kind.TIMESTAMPTZ);
+    private static final TableSchema ORDER_LINES = table(
+            2,
+            2,
+            Kind.BIGINT,
+            Kind.INTEGER,
+            Kind.TEXT,
+            Kind.TEXT,
+            Kind.TEXT,
+            Kind.INTEGER,
+            Kind.BIGINT,
+            Kind.BIGINT,
+            Kind.BIGINT,
+            Kind.TIMESTAMPTZ);
 
     private final TestMirror mirror;
     private final ApplyWorker worker;
@@ -49,7 +64,13 @@ final class TenantRunsBenchmark {
 
     private TenantRunsBenchmark(long heapBytes) {
         mirror = new TestMirror(Limits.forHeap(heapBytes, 8), Duration.ofDays(7), 3);
-        var options = new ApplyOptions("apply", Batches.MIRROR, Duration.ofMillis(1), Duration.ofDays(7), Duration.ofHours(1), mirror.options.limits());
+        var options = new ApplyOptions(
+                "apply",
+                Batches.MIRROR,
+                Duration.ofMillis(1),
+                Duration.ofDays(7),
+                Duration.ofHours(1),
+                mirror.options.limits());
         worker = new ApplyWorker(Environment.SYSTEM, new FaultyStore(mirror.objects, new S3Delays()), options);
         worker.step(Duty.LEAD);
         mirror.batches.define(List.of(ORDERS, ORDER_LINES));
@@ -91,7 +112,11 @@ final class TenantRunsBenchmark {
             version = worker.state().version().value();
             for (Duty duty : UPKEEP) {
                 worker.step(duty);
-                worker.state().table(2).indexes().values().forEach(index -> written.addAll(index.runs().values()));
+                worker.state()
+                        .table(2)
+                        .indexes()
+                        .values()
+                        .forEach(index -> written.addAll(index.runs().values()));
             }
         }
         wallNanos += System.nanoTime();
@@ -112,7 +137,10 @@ final class TenantRunsBenchmark {
                 (written.stream().mapToLong(IndexRun::entries).sum() - (orders - booked) * LINES) / lines,
                 index.runs().size(),
                 (double) index.bytes() / table.liveRows(),
-                table.files().values().stream().mapToDouble(file -> file.file().length()).sum() / table.liveRows());
+                table.files().values().stream()
+                                .mapToDouble(file -> file.file().length())
+                                .sum()
+                        / table.liveRows());
         wallNanos = 0;
         cpuNanos = 0;
         objects = 0;
@@ -124,22 +152,34 @@ final class TenantRunsBenchmark {
 
     private void book(int count) {
         long[] ids = LongStream.range(orders, orders + count).toArray();
-        long[] lines = LongStream.range(orders * LINES, (orders + count) * LINES).toArray();
+        long[] lines =
+                LongStream.range(orders * LINES, (orders + count) * LINES).toArray();
         long[] skus = Arrays.stream(lines).map(line -> zipf(line, 50_000)).toArray();
         orders += count;
-        mirror.batches.publish(List.of(), List.of(
-                insert(ORDERS, LongVector.of(ids), numbers(ids, id -> zipf(~id, 10_000)), texts(ids, id -> Long.toHexString(Words.mix(id))), numbers(ids, id -> id * 1500)),
-                insert(ORDER_LINES,
-                        numbers(lines, line -> line / LINES),
-                        numbers(lines, line -> line % LINES),
-                        texts(skus, sku -> "SKU-" + (100_000 + sku)),
-                        texts(skus, sku -> "category-" + sku % 50),
-                        texts(skus, sku -> "Wrapped pallet " + sku % 42 + ", category-" + sku % 50 + ", lot " + sku % 997),
-                        numbers(lines, line -> draw(line, 1, 20)),
-                        numbers(skus, sku -> draw(sku, 2, 50_000)),
-                        numbers(lines, line -> draw(line, 3, 1_000_000)),
-                        numbers(lines, line -> draw(line, 4, 50_000)),
-                        numbers(lines, line -> line / LINES * 1500))));
+        mirror.batches.publish(
+                List.of(),
+                List.of(
+                        insert(
+                                ORDERS,
+                                LongVector.of(ids),
+                                numbers(ids, id -> zipf(~id, 10_000)),
+                                texts(ids, id -> Long.toHexString(Words.mix(id))),
+                                numbers(ids, id -> id * 1500)),
+                        insert(
+                                ORDER_LINES,
+                                numbers(lines, line -> line / LINES),
+                                numbers(lines, line -> line % LINES),
+                                texts(skus, sku -> "SKU-" + (100_000 + sku)),
+                                texts(skus, sku -> "category-" + sku % 50),
+                                texts(
+                                        skus,
+                                        sku -> "Wrapped pallet " + sku % 42 + ", category-" + sku % 50 + ", lot "
+                                                + sku % 997),
+                                numbers(lines, line -> draw(line, 1, 20)),
+                                numbers(skus, sku -> draw(sku, 2, 50_000)),
+                                numbers(lines, line -> draw(line, 3, 1_000_000)),
+                                numbers(lines, line -> draw(line, 4, 50_000)),
+                                numbers(lines, line -> line / LINES * 1500))));
     }
 
     private TableSteps insert(TableSchema table, ColumnVector... columns) {
@@ -162,12 +202,19 @@ final class TenantRunsBenchmark {
 
     /** A rank under Zipf 1.1, by the inverse of the integral. */
     private static long zipf(long subject, int count) {
-        return Math.round(Math.pow(1.0605 - draw(subject, 0, 1_000_000_000) / 1e9 * (1.0605 - Math.pow(count + 0.5, -0.1)), -10));
+        return Math.round(Math.pow(
+                1.0605 - draw(subject, 0, 1_000_000_000) / 1e9 * (1.0605 - Math.pow(count + 0.5, -0.1)), -10));
     }
 
     private static TableSchema table(int id, int keyColumns, Kind... kinds) {
-        return new TableSchema(id, 1, "public", "t" + id,
-                IntStream.range(0, kinds.length).mapToObj(at -> new Column(at + 1, "c" + at, ColumnType.of(kinds[at]), false)).toList(),
+        return new TableSchema(
+                id,
+                1,
+                "public",
+                "t" + id,
+                IntStream.range(0, kinds.length)
+                        .mapToObj(at -> new Column(at + 1, "c" + at, ColumnType.of(kinds[at]), false))
+                        .toList(),
                 IntStream.rangeClosed(1, keyColumns).boxed().toList());
     }
 }

@@ -87,7 +87,10 @@ public final class IndexBuilder {
         MirrorState state = committer.state();
         refused.removeIf(it -> !state.tables().containsKey(it.tableId())
                 || !state.table(it.tableId()).files().containsKey(it.fileId()));
-        return runSome(threads(1.25), RunPlanner::covers);
+        int known = refused.size();
+        int runs = runSome(threads(1.25), RunPlanner::covers);
+        // A file that is refused has spoilt the run of its neighbours.
+        return refused.size() == known ? runs : runs + runSome(threads(1.25), RunPlanner::covers);
     }
 
     /** Does a few merges, and returns how many. */
@@ -213,7 +216,8 @@ public final class IndexBuilder {
     private static Stream<TableIndex> buildable(MirrorState state, TableState table) {
         return table.indexes().values().stream()
                 .filter(index -> Ancestry.of(state, table, index.definition())
-                        .filter(ancestry -> !ancestry.isBeingCopied() || !index.runs().isEmpty())
+                        .filter(ancestry ->
+                                !ancestry.isBeingCopied() || !index.runs().isEmpty())
                         .isPresent());
     }
 

@@ -223,7 +223,8 @@ public final class IndexRunWriter {
                 () -> EntryLayout.LINKS.merge(inputs.stream()
                         .<Iterator<RowBlock>>map(input -> new PageStream(bench, input.links, Labels.LINK_COLUMNS))
                         .toList()),
-                last, threads);
+                last,
+                threads);
     }
 
     private Sorted store(Iterator<RowPicks> entries, Supplier<Iterator<RowPicks>> links, boolean last, int threads) {

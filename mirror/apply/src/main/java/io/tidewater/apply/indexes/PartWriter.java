@@ -1,13 +1,12 @@
 package io.tidewater.apply.indexes;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.tidewater.apply.work.Workbench;
-import io.tidewater.table.parquet.EncodedFile;
-
-import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Outputs;
+import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
@@ -149,7 +148,8 @@ final class PartWriter {
 
     /** Encoding is four fifths of the work of a merge, and the only part of it that threads can share. */
     private void encodeWaiting() {
-        List<List<List<RowPicks>>> shares = Lists.partition(List.copyOf(waiting), Math.max(1, Math.ceilDiv(waiting.size(), threads)));
+        List<List<List<RowPicks>>> shares =
+                Lists.partition(List.copyOf(waiting), Math.max(1, Math.ceilDiv(waiting.size(), threads)));
         for (EncodedFile encoded : Iterables.concat(bench.computeAside(shares, threads, this::encode))) {
             part.add(encoded);
             if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PART_PAGES) {
@@ -161,7 +161,9 @@ final class PartWriter {
     }
 
     private List<EncodedFile> encode(List<List<RowPicks>> pages) {
-        var writer = new ParquetWriter(layout.columns(), List.of(layout.columns().get(layout.sortPlace()).id()));
+        var writer = new ParquetWriter(
+                layout.columns(),
+                List.of(layout.columns().get(layout.sortPlace()).id()));
         List<EncodedFile> encoded = new ArrayList<>();
         for (List<RowPicks> pieces : pages) {
             pieces.forEach(writer::append);

@@ -25,7 +25,13 @@ final class RunPlanner {
      * @param bytes what sorting it in memory would take
      * @param gain about how many rows it saves a lookup from scanning
      */
-    record Job(int tableId, IndexDefinition index, List<TargetFile> files, List<IndexRun> replaced, long bytes, long gain) {}
+    record Job(
+            int tableId,
+            IndexDefinition index,
+            List<TargetFile> files,
+            List<IndexRun> replaced,
+            long bytes,
+            long gain) {}
 
     /** A merge of large runs sends gigabytes through the store, to save a lookup a few requests that run side by side. */
     private static final int LARGE_FAN_IN = 8;
@@ -157,6 +163,7 @@ final class RunPlanner {
                         .sorted(Comparator.comparingLong(IndexRun::id))
                         .toList(),
                 files.stream().mapToLong(loads::bytes).sum(),
-                uncovered.stream().mapToLong(TargetFile::liveRows).sum() + (long) GroupReader.ROWS_PER_FILE * (uncovered.size() + runs.size()));
+                uncovered.stream().mapToLong(TargetFile::liveRows).sum()
+                        + (long) GroupReader.ROWS_PER_FILE * (uncovered.size() + runs.size()));
     }
 }
