@@ -287,6 +287,24 @@ class TenantRunsTest {
         assertThat(index(TASKS).uncovered(mirror.state().table(TASKS))).isEmpty();
     }
 
+    @Test
+    void anIndexGoesOnceItsTableHasOutgrownTheColumnsValues() {
+        // A value may have 100 rows.
+        mirror.restart(new Limits(2, 1 << 19, 9600, 200_000, 10_000, 4, 64 << 20, 100, 16, 512));
+        mirror.batches.define(family.tables());
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, 2000), project -> project % 40);
+        mirror.round();
+        ask(Family.byTenant(PROJECTS));
+        write(PROJECTS, Operation.INSERT, IntStream.range(2000, 6000), project -> project % 40);
+        mirror.round();
+        assertThat(index(PROJECTS).runs()).isNotEmpty();
+
+        write(PROJECTS, Operation.INSERT, IntStream.range(6000, 10_000), project -> project % 40);
+        ask(Family.byTenant(PROJECTS));
+        ask(Family.byTenant(PROJECTS));
+        assertThat(mirror.state().table(PROJECTS).indexes()).isEmpty();
+    }
+
     private void alter(int tableId, Function<Column, Stream<Column>> change) {
         TableSchema old = family.table(tableId);
         mirror.batches.define(List.of(new TableSchema(

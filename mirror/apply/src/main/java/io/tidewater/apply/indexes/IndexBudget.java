@@ -1,9 +1,9 @@
 package io.tidewater.apply.indexes;
 
-import io.tidewater.apply.work.Workbench;
-import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.apply.work.Limits;
 import io.tidewater.table.state.IndexDefinition.Origin;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableState;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -14,14 +14,17 @@ import java.util.stream.Stream;
  *
  * @param factor of the tables' bytes
  */
-record IndexBudget(Workbench bench, double factor) {
+record IndexBudget(Limits limits, double factor) {
     /** Indexes may pass the budget by this factor before one is dropped, so that a low estimate does not build it over and over. */
     private static final double SLACK = 1.25;
 
     /** What is left beside the indexes that count, once they are built. */
     long room(MirrorState state, Predicate<PlacedIndex> counts) {
         return bytes(state)
-                - chosen(state).filter(counts).mapToLong(this::bytesWhenBuilt).sum();
+                - chosen(state)
+                        .filter(counts)
+                        .mapToLong(IndexBudget::bytesWhenBuilt)
+                        .sum();
     }
 
     /** The index to drop if they take too much. */
@@ -41,24 +44,25 @@ record IndexBudget(Workbench bench, double factor) {
     /** Tables count as one full file at least. Small ones may compress to nearly nothing, and their indexes cost as little. */
     private long bytes(MirrorState state) {
         long tables = state.tables().values().stream()
-                .flatMap(table -> table.files().values().stream())
-                .mapToLong(file -> file.file().length())
+                .mapToLong(IndexBudget::storedBytes)
                 .sum();
-        return (long) (factor * Math.max(tables, bench.limits().fileBytes()));
+        return (long) (factor * Math.max(tables, limits.fileBytes()));
     }
 
-    private long bytesWhenBuilt(PlacedIndex placed) {
+    private static long bytesWhenBuilt(PlacedIndex placed) {
         long covered = placed.coveredRows();
         if (covered > 0) {
             return (long) ((double) placed.liveBytes() * placed.table().liveRows() / covered);
         }
-        IndexDefinition index = placed.definition();
-        return placed.table()
-                .schema()
-                .column(index.columnId())
-                .filter(_ -> !placed.table().files().isEmpty())
-                .map(column -> IndexSample.take(bench, placed.table(), column).estimatedBytes(index.heldColumnIds()))
-                .orElse(0L);
+        return storedBytes(placed.table())
+                * placed.definition().heldColumnIds().size()
+                / placed.table().schema().columns().size();
+    }
+
+    private static long storedBytes(TableState table) {
+        return table.files().values().stream()
+                .mapToLong(file -> file.file().length())
+                .sum();
     }
 
     private static Stream<PlacedIndex> chosen(MirrorState state) {

@@ -27,8 +27,13 @@ import org.slf4j.LoggerFactory;
 public final class IndexChooser {
     private static final Logger LOG = LoggerFactory.getLogger(IndexChooser.class);
     private static final int REQUESTS_AT_ONCE = 100;
+
+    /** Each is an entry of the log. */
+    private static final int POLICIES_AT_ONCE = 8;
+
     private static final Duration KEPT_UNUSED = Duration.ofDays(7);
     private static final Duration USE_PRECISION = Duration.ofHours(1);
+    private static final double GROWTH_TO_JUDGE = 1.5;
 
     /** Queries that disagree about an index's order must not have it built over and over. */
     private static final Duration ORDER_KEPT = Duration.ofDays(1);
@@ -52,13 +57,17 @@ public final class IndexChooser {
     private final Map<Subject, Long> ordersKept = new HashMap<>();
 
     private final Map<Subject, Long> policiesPaused = new HashMap<>();
+
+    /** By table, its rows when its indexes were last judged. */
+    private final Map<Integer, Long> judgedRows = new HashMap<>();
+
     private Policies policies = new Policies(Attributes.NONE, List.of(), List.of());
 
     /** @param budgetFactor of the tables' bytes, for the indexes that no user asked for */
     public IndexChooser(Workbench bench, Committer committer, double budgetFactor) {
         this.bench = bench;
         this.committer = committer;
-        budget = new IndexBudget(bench, budgetFactor);
+        budget = new IndexBudget(bench.limits(), budgetFactor);
         designer = new IndexDesigner(bench, budget);
     }
 
@@ -67,6 +76,7 @@ public final class IndexChooser {
         policiesPaused.values().removeIf(until -> until <= committer.clockMillis());
         takeUpRequests();
         followPolicies();
+        dropOutgrown();
         committer.commit(CommandedIndexes::followColumns);
         committer.commit(now -> PlacedIndex.all(now)
                 .filter(placed -> isUseless(now, placed))
@@ -75,7 +85,7 @@ public final class IndexChooser {
         budget.excess(committer.state()).ifPresent(excess -> {
             var subject = new Subject(excess.table().id(), excess.definition().columnId());
             policiesPaused.put(subject, committer.clockMillis() + POLICY_PAUSE.toMillis());
-            edit(subject, placed -> Stream.of(placed.drop()).filter(excess.drop()::equals));
+            drop(excess);
         });
     }
 
@@ -125,6 +135,26 @@ public final class IndexChooser {
         }
     }
 
+    private void dropOutgrown() {
+        MirrorState state = committer.state();
+        judgedRows.keySet().retainAll(state.tables().keySet());
+        for (TableState table : state.tables().values()) {
+            if (table.liveRows() > GROWTH_TO_JUDGE * judgedRows.getOrDefault(table.id(), 0L)) {
+                judgedRows.put(table.id(), table.liveRows());
+                PlacedIndex.all(table)
+                        .filter(placed -> placed.definition().origin() == Origin.QUERIES && designer.isOutgrown(placed))
+                        .forEach(this::drop);
+            }
+        }
+    }
+
+    private void drop(PlacedIndex index) {
+        committer.commit(now -> PlacedIndex.all(now)
+                .map(PlacedIndex::drop)
+                .filter(index.drop()::equals)
+                .toList());
+    }
+
     /** An index whose policy has gone stays for as long as queries use it. */
     private void followPolicies() {
         MirrorState state = committer.state();
@@ -138,23 +168,28 @@ public final class IndexChooser {
                         && policies.wants.stream().noneMatch(want -> isFor(want, placed)))
                 .map(placed -> placed.define(Origin.QUERIES, committer.clockMillis()))
                 .toList());
-        for (IndexRequest want : policies.wants) {
-            TableState table = state.table(want.tableId());
-            var subject = new Subject(table.id(), want.columnId());
-            if (table.liveRows() >= LEAST_POLICY_ROWS
-                    && !table.copying()
-                    && want.ancestors().stream()
-                            .noneMatch(
-                                    ancestor -> state.table(ancestor.tableId()).copying())
-                    && PlacedIndex.all(table)
-                            .noneMatch(placed -> placed.definition().origin() == Origin.POLICY && isFor(want, placed))
-                    && !policiesPaused.containsKey(subject)) {
-                designer.design(state, withoutMemberships(state, want), Origin.POLICY, false)
-                        .ifPresentOrElse(
-                                index -> define(table, index),
-                                () -> policiesPaused.put(subject, committer.clockMillis() + POLICY_PAUSE.toMillis()));
-            }
+        for (IndexRequest want : policies.wants.stream()
+                .filter(it -> isDue(state, it))
+                .limit(POLICIES_AT_ONCE)
+                .toList()) {
+            designer.design(state, withoutMemberships(state, want), Origin.POLICY, false)
+                    .ifPresentOrElse(
+                            index -> define(state.table(want.tableId()), index),
+                            () -> policiesPaused.put(
+                                    new Subject(want.tableId(), want.columnId()),
+                                    committer.clockMillis() + POLICY_PAUSE.toMillis()));
         }
+    }
+
+    private boolean isDue(MirrorState state, IndexRequest want) {
+        TableState table = state.table(want.tableId());
+        return table.liveRows() >= LEAST_POLICY_ROWS
+                && !table.copying()
+                && want.ancestors().stream()
+                        .noneMatch(ancestor -> state.table(ancestor.tableId()).copying())
+                && PlacedIndex.all(table)
+                        .noneMatch(placed -> placed.definition().origin() == Origin.POLICY && isFor(want, placed))
+                && !policiesPaused.containsKey(new Subject(table.id(), want.columnId()));
     }
 
     private static boolean isFor(IndexRequest want, PlacedIndex placed) {

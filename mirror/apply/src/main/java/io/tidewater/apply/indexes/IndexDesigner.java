@@ -65,7 +65,7 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
         IndexSample.Variety variety = sample.variety(column);
         if (!forPolicy
                 && !(ancestors.isEmpty()
-                        ? variety.isSelective()
+                        ? variety.values() >= IndexSample.leastValues(bench.limits(), table.liveRows())
                         : namesTenants(ancestry.steps().getLast()))) {
             return Optional.empty();
         }
@@ -114,13 +114,31 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
                 0, request.columnId(), List.of(), order, held(table, request.columnId(), included), Origin.COMMAND, 0);
     }
 
+    /** Whether the table has grown so much beside the column's values that the index would be refused by far. */
+    boolean isOutgrown(PlacedIndex placed) {
+        TableState table = placed.table();
+        return !placed.definition().isChild()
+                && IndexSample.leastValues(bench.limits(), table.liveRows())
+                        > IndexSample.leastValues(bench.limits(), 0)
+                && table.schema()
+                        .column(placed.definition().columnId())
+                        .filter(column -> !isSelective(table, column, 2))
+                        .isPresent();
+    }
+
+    private boolean isSelective(TableState table, Column column, int leniency) {
+        return !table.files().isEmpty()
+                && leniency
+                                * IndexSample.take(bench, table, column)
+                                        .variety(column)
+                                        .values()
+                        >= IndexSample.leastValues(bench.limits(), table.liveRows());
+    }
+
     private boolean namesTenants(Ancestry.Step last) {
         IndexRequest own = IndexRequest.want(last.table().id(), last.next().id(), List.of());
         return PlacedIndex.all(last.table()).anyMatch(placed -> placed.answers(own))
-                || (!last.table().files().isEmpty()
-                        && IndexSample.take(bench, last.table(), last.next())
-                                .variety(last.next())
-                                .isSelective());
+                || isSelective(last.table(), last.next(), 1);
     }
 
     private static List<Integer> times(TableSchema table, IndexRequest request) {

@@ -1,5 +1,6 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
@@ -20,11 +21,6 @@ import java.util.stream.Stream;
 record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, long mostBytes) {
     /** How many different values some rows of a column have, and how many of those rows are not NULL. */
     record Variety(long values, long rows) {
-        /** With fewer values, a scan returns much of what it reads. */
-        boolean isSelective() {
-            return values >= LEAST_VALUES;
-        }
-
         /** Whether a value stands for many rows, as a tenant does. */
         boolean repeats() {
             return values < UNIQUE_SHARE * rows;
@@ -37,6 +33,8 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
     }
 
     private static final int LEAST_VALUES = 32;
+    private static final int ENOUGH_VALUES = 512;
+
     private static final double UNIQUE_SHARE = 0.99;
 
     /** A column with longer values on average is held only if queries ask for it. */
@@ -77,6 +75,14 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
                         .distinct()
                         .count(),
                 (long) values.size() - values.nullCount());
+    }
+
+    /**
+     * How many values a column of the table needs for an index to pay. With fewer, a scan returns much of what it reads, or a
+     * value has so many rows that its queries want totals, and not the rows.
+     */
+    static int leastValues(Limits limits, long tableRows) {
+        return Math.clamp(tableRows / limits.rowsPerValue(), LEAST_VALUES, ENOUGH_VALUES);
     }
 
     boolean isNarrow(Column column) {

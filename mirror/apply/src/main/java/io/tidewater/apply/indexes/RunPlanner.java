@@ -80,7 +80,6 @@ final class RunPlanner {
         return List.of(job(jobs.getFirst().files, joined));
     }
 
-    /** The newest come first. */
     List<Job> covers(List<TargetFile> files) {
         return Tiers.within(largeBytes(), files.reversed(), loads::bytes).stream()
                 .map(some -> job(some, List.of()))

@@ -50,6 +50,11 @@ public record Limits(
         return Math.clamp(taskBytes / (2 * MB), 32, 64);
     }
 
+    /** A column whose values have more rows each, on average, is indexed only if it has many values too. */
+    public long rowsPerValue() {
+        return Math.ceilDiv(sliceRows(), 4);
+    }
+
     /** An index leaves out a file if the strings that it would hold of one row group take more. */
     public long indexedGroupBytes() {
         return Math.max(4 * MB, taskBytes / 3);
