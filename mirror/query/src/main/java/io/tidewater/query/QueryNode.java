@@ -134,7 +134,7 @@ public final class QueryNode implements Node {
         NodeReport report = DescriptionWait.report(config, mirror);
         List<String> problems = Stream.concat(report.problems().stream(), shapes.problems().stream())
                 .toList();
-        return new NodeReport(report.serving() && warmUp.isOver(), report.leader(), problems);
+        return new NodeReport(report.serving() && !warmUp.holdsClientsBack(), report.leader(), problems);
     }
 
     @Override

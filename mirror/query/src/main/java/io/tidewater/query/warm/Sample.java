@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param nanos how long it took
  */
 public record Sample(Login login, String sql, List<Parameter> parameters, Map<String, String> tenant, long nanos) {
-    private static final List<String> SETTINGS = List.of("TimeZone", "DateStyle", "search_path");
+    private static final List<String> SETTINGS = List.of("TimeZone", "DateStyle", "IntervalStyle", "search_path");
 
     public Sample {
         tenant = Objects.requireNonNullElse(tenant, Map.of());

@@ -1,4 +1,7 @@
 package io.tidewater.query.warm;
+import io.tidewater.base.Threads;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -27,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a busy peer's recent queries over and over, until they are about as fast here. That fills the caches, compiles the
- * code and builds the maintained shapes. A node whose peers are quiet or down has nothing to wait for.
+ * code and builds the maintained shapes. A node whose peers are quiet or down serves at once, and runs its own queries
+ * from before its restart until clients keep it busy.
  */
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -40,7 +44,7 @@ public final class WarmUp implements AutoCloseable {
     /** One alone would spend the time waiting for the store and for shapes. */
     private static final int SESSIONS = 4;
 
-    private static final int MIN_SAMPLES = 100;
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(20);
 
     /** Repeated queries are answered from caches until the position moves, so a pace counts only if it holds for so long. */
     private static final Duration STEADY = Duration.ofSeconds(2);
@@ -52,10 +56,15 @@ public final class WarmUp implements AutoCloseable {
     private final Backend backend;
     private final long startNanos;
     private final Thread thread;
-    private volatile boolean ended;
+    private final Workload own;
+private final SavedWorkload saved;
+private final ScheduledExecutorService saver = Threads.scheduler("workload", 1);
+private volatile boolean alone;
+private volatile boolean ended;
 
     /** Offers this node's workload to its peers, and begins with theirs once the node can answer. */
-    public WarmUp(
+    @SuppressWarnings("FutureReturnValueIgnored") // It runs until the node closes.
+public WarmUp(
             NodeContext context,
             Backend backend,
             Workload own,
@@ -66,6 +75,9 @@ public final class WarmUp implements AutoCloseable {
         this.backend = backend;
         environment = context.environment();
         startNanos = environment.nanoTime();
+this.own = own;
+saved = new SavedWorkload(context.self().dataDir().resolve("workload.json"));
+saver.scheduleWithFixedDelay(() -> saved.save(own.remembered()), SAVE_INTERVAL.toSeconds(), SAVE_INTERVAL.toSeconds(), TimeUnit.SECONDS);
         port.offer(GREETING, (_, out) -> {
             out.write(Json.bytes(own.recent()));
             out.close();
@@ -80,20 +92,26 @@ public final class WarmUp implements AutoCloseable {
         thread.start();
     }
 
-    public boolean isOver() {
+    /** Whether clients are better off with a peer for now. */
+public boolean holdsClientsBack() { return !alone && !isOver(); }
+
+private boolean isOver() {
         return ended || environment.nanoTime() - startNanos > LIMIT.toNanos();
     }
 
     /** Returns once no query of the warm-up runs, so that the engine can be closed. */
     @Override
     public void close() {
-        ended = true;
+        saver.shutdownNow();
+ended = true;
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
     private void warm(BooleanSupplier canAnswer, ThreadFactory threads) {
-        List<Sample> samples = peersSamples();
-        if (samples.size() < MIN_SAMPLES) {
+        List<Sample> ofPeer = peersSamples();
+alone = ofPeer.size() < Workload.MIN_SAMPLES;
+List<Sample> samples = alone ? saved.load() : ofPeer;
+if (samples.isEmpty()) {
             return;
         }
         while (!canAnswer.getAsBoolean() && !isOver()) {
@@ -106,8 +124,7 @@ public final class WarmUp implements AutoCloseable {
         rehearsing.forEach(Thread::start);
         rehearsing.forEach(Uninterruptibles::joinUninterruptibly);
         LOG.info(
-                "Warmed up with about {} runs of a peer's queries, in {} ms.",
-                runs.sum(),
+                "Warmed up with about {} runs of {} queries, in {} ms.", runs.sum(), alone ? "its earlier" : "a peer's",
                 Duration.ofNanos(environment.nanoTime() - startNanos).toMillis());
     }
 
@@ -120,7 +137,7 @@ public final class WarmUp implements AutoCloseable {
                         .filter(sample -> !isOver() && isSlow(sample, sessions))
                         .count();
                 runs.add(samples.size());
-                if (slow > samples.size() / 100) {
+                if (alone && !own.recent().isEmpty()) { return; } else if (slow > samples.size() / 100) {
                     fastSince = environment.nanoTime();
                 }
             }
