@@ -124,7 +124,7 @@ final class Gate {
         Waiter waiter;
         List<Waiter> admitted;
         synchronized (this) {
-            if (waiting == 0) {
+            if (waiting == 0 && held <= places) {
                 return;
             }
             waiter = queue(tenant, rank, Long.MIN_VALUE + ++tickets, graceNanos);
