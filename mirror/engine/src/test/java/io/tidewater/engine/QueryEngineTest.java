@@ -71,35 +71,45 @@ class QueryEngineTest {
     }
 
     @Test
-void aRunInJavaIsHandedOverWhenItsTimeIsUp() {
- var query = new RunningQuery("ana", () -> {});
- String answer = engine.inJava(query, () -> { while (true) { query.giveWay(); } });
- assertThat(answer).isNull();
- assertThat(engine.<String>inJava(query, () -> "again")).isEqualTo("again");
-}
+    void aRunInJavaIsHandedOverWhenItsTimeIsUp() {
+        var query = new RunningQuery("ana", () -> {});
+        String answer = engine.inJava(query, () -> {
+            while (true) {
+                query.giveWay();
+            }
+        });
+        assertThat(answer).isNull();
+        assertThat(engine.<String>inJava(query, () -> "again")).isEqualTo("again");
+    }
 
-@Test
-void largeRunsInJavaQueueAmongThemselvesAndLetSmallOnesPass() {
- var end = new CompletableFuture<String>();
- var begun = new AtomicLong();
- List<CompletableFuture<String>> large = new ArrayList<>();
- for (int i = 0; i < Runtime.getRuntime().availableProcessors() + 4; i++) {
-  var query = new RunningQuery("ana", () -> {});
-  large.add(CompletableFuture.supplyAsync(() -> engine.inJava(query, () -> {
-   begun.incrementAndGet();
-   query.expectRows(1_000_000);
-   return end.join();
-  }), Thread.ofPlatform().daemon()::start));
- }
- Eventually.until("all have begun, and some wait", () -> begun.get() == large.size() && metrics.gauges().get("queries_queued").intValue() >= 4);
+    @Test
+    void largeRunsInJavaQueueAmongThemselvesAndLetSmallOnesPass() {
+        var end = new CompletableFuture<String>();
+        var begun = new AtomicLong();
+        List<CompletableFuture<String>> large = new ArrayList<>();
+        for (int i = 0; i < Runtime.getRuntime().availableProcessors() + 4; i++) {
+            var query = new RunningQuery("ana", () -> {});
+            large.add(CompletableFuture.supplyAsync(
+                    () -> engine.inJava(query, () -> {
+                        begun.incrementAndGet();
+                        query.expectRows(1_000_000);
+                        return end.join();
+                    }),
+                    Thread.ofPlatform().daemon()::start));
+        }
+        Eventually.until(
+                "all have begun, and some wait",
+                () -> begun.get() == large.size()
+                        && metrics.gauges().get("queries_queued").intValue() >= 4);
 
- assertThat(engine.<String>inJava(new RunningQuery("ana", () -> {}), () -> "small")).isEqualTo("small");
+        assertThat(engine.<String>inJava(new RunningQuery("ana", () -> {}), () -> "small"))
+                .isEqualTo("small");
 
- end.complete("large");
- assertThat(large).map(CompletableFuture::join).containsOnly("large");
-}
+        end.complete("large");
+        assertThat(large).map(CompletableFuture::join).containsOnly("large");
+    }
 
-@Test
+    @Test
     void filesAndSettingsAreOutOfReach() throws IOException {
         Path file = Files.writeString(dir.resolve("private.txt"), "private");
 

@@ -132,7 +132,14 @@ public final class Lexer {
             at++;
             return Kind.SYMBOL;
         }
-        if (startsWord(c)) {
+        int close = c == '\'' ? sql.indexOf(c, at + 1) : -1;
+        if (close > 0) {
+            at = close + 1;
+            if (peek(0) != c && !continuesOnNextLine()) {
+                return Kind.STRING;
+            }
+            at = skippedStart;
+        } else if (startsWord(c)) {
             int length = 0;
             while (c <= Ascii.MAX && continuesWord(c)) {
                 c = peek(++length);

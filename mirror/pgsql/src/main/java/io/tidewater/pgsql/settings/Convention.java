@@ -1,10 +1,12 @@
 package io.tidewater.pgsql.settings;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.IntervalStyle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -52,6 +54,9 @@ public enum Convention {
             SettingDefinition.text(NUMBER_LOCALE.setting, "C"),
             SettingDefinition.text(TIME_LOCALE.setting, "C"));
 
+    private static final Map<String, Convention> BY_SETTING =
+            Maps.uniqueIndex(Arrays.asList(values()), it -> Ascii.toLowerCase(it.setting));
+
     private final String setting;
     private final Pattern followed;
 
@@ -65,9 +70,7 @@ public enum Convention {
     }
 
     public static Optional<Convention> of(String setting) {
-        return Arrays.stream(values())
-                .filter(it -> Ascii.equalsIgnoreCase(it.setting, setting))
-                .findAny();
+        return Optional.ofNullable(BY_SETTING.get(Ascii.toLowerCase(setting)));
     }
 
     public boolean follows(String value) {

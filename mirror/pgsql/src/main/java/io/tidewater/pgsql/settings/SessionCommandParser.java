@@ -2,6 +2,7 @@ package io.tidewater.pgsql.settings;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
@@ -11,6 +12,7 @@ import io.tidewater.pgsql.settings.SessionCommand.ModeChange;
 import io.tidewater.pgsql.settings.TransactionMode.Isolation;
 import io.tidewater.pgsql.type.PgType;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -39,6 +41,10 @@ final class SessionCommandParser {
                     .put("unlisten", SessionCommandParser::unlisten)
                     .buildOrThrow();
 
+    /** Drivers send these around every query. */
+    private static final Map<String, SessionCommand> USUAL =
+            Maps.toMap(List.of("BEGIN", "COMMIT", "ROLLBACK"), sql -> read(sql).orElseThrow());
+
     private final TokenCursor tokens;
 
     private SessionCommandParser(String sql) {
@@ -47,6 +53,11 @@ final class SessionCommandParser {
     }
 
     static Optional<SessionCommand> parse(String sql) {
+        SessionCommand usual = sql.length() <= "ROLLBACK".length() ? USUAL.get(sql) : null;
+        return usual != null ? Optional.of(usual) : read(sql);
+    }
+
+    private static Optional<SessionCommand> read(String sql) {
         Token first = new Lexer(sql).next();
         var rule = first.kind() == Token.Kind.WORD ? BY_FIRST_WORD.get(first.text()) : null;
         if (rule == null) {

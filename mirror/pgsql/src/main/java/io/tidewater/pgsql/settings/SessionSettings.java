@@ -204,15 +204,17 @@ public final class SessionSettings {
     public Optional<String> find(String name) {
         String key = key(name);
         String value = custom.given().get(key);
-        return Optional.ofNullable(value != null ? value : state.values.get(key))
-                .or(() -> key.equals(ROLE)
-                        ? Optional.of(NO_ROLE)
-                        : Optional.of("").filter(_ -> customKeys.contains(key)));
+        value = value != null ? value : state.values.get(key);
+        if (value != null) {
+            return Optional.of(value);
+        }
+        return key.equals(ROLE) ? Optional.of(NO_ROLE) : customKeys.contains(key) ? Optional.of("") : Optional.empty();
     }
 
     /** The one that the session has taken, or {@link #NO_ROLE}. */
     public String role() {
-        return get(ROLE);
+        String given = custom.given().get(ROLE);
+        return given != null ? given : requireNonNullElse(state.values.get(ROLE), NO_ROLE);
     }
 
     /** What SET has given to the role and to the application's own settings. */
@@ -267,8 +269,8 @@ public final class SessionSettings {
 
     /** Sets a value, or with null resets it. A local value lasts until the transaction ends. */
     public void set(String name, @Nullable String value, boolean local) {
-        if (isKeptApart(key(name))) {
-            setCustom(name, value == null ? null : checked(name, value, DateStyle.USUAL), local);
+        if (customKeys.contains(name) || isKeptApart(key(name))) {
+            setCustom(name, value == null ? null : bounded(name, value), local);
             return;
         }
         Map<String, String> given = new HashMap<>(state.given);
@@ -375,10 +377,15 @@ public final class SessionSettings {
         return get(key).equals(Convention.UNKNOWN) ? definition.defaultValue() : get(key);
     }
 
-    private String checked(String name, String value, DateStyle earlier) {
+    private static String bounded(String name, String value) {
         if (value.length() > MAX_VALUE_LENGTH) {
             throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the value for \"" + name + "\" is too long");
         }
+        return value;
+    }
+
+    private String checked(String name, String given, DateStyle earlier) {
+        String value = bounded(name, given);
         SettingDefinition definition = definitions.get(key(name));
         if (definition == null) {
             if (isKeptApart(key(name))) {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A translation, with its scans tied to mirrored or system tables. All sessions share it. */
 final class QueryPlan {
@@ -50,6 +51,7 @@ final class QueryPlan {
 
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
+    private volatile @Nullable Rights accepted;
     private volatile boolean brief;
     private volatile boolean hasRun;
 
@@ -179,10 +181,14 @@ final class QueryPlan {
     }
 
     /** Throws for a table or view that it names and that the rights do not cover, even if it reads nothing of that. */
+    @SuppressWarnings("ReferenceEquality") // Equal rights are nearly always one object.
     void require(Rights rights) {
-        rules.forEach(rule -> rule.apply(rights).ifPresent(denial -> {
-            throw denial;
-        }));
+        if (rights != accepted) {
+            rules.forEach(rule -> rule.apply(rights).ifPresent(denial -> {
+                throw denial;
+            }));
+            accepted = rights;
+        }
     }
 
     List<ScanRequest> requests(Binding binding) {

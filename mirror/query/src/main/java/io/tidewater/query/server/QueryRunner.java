@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 final class QueryRunner implements AutoCloseable {
     private static final int BYTES_PER_ARRAY_CHARACTER = 48;
 
+    private record Context(Meaning meaning, RelationNamespace namespace, Translator.Request blank) {}
+
     private final Shared shared;
     private final Environment environment;
     private final Client client;
@@ -60,6 +62,7 @@ final class QueryRunner implements AutoCloseable {
     private Instant messageArrival = Instant.EPOCH;
     private Instant transactionStart = Instant.EPOCH;
     private long transactions;
+    private @Nullable Context context;
 
     QueryRunner(Shared shared, Client client, SessionReads reads) {
         this.shared = shared;
@@ -338,9 +341,16 @@ final class QueryRunner implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // Both are one object until they change.
     private Translator.Request request(RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
-        return new Translator.Request(
-                query, oids, meaning.conventions(), meaning.catalog(namespace, client.database()));
+        if (context == null || context.meaning != meaning || context.namespace != namespace) {
+            context = new Context(
+                    meaning,
+                    namespace,
+                    shared.translations()
+                            .context(meaning.conventions(), meaning.catalog(namespace, client.database())));
+        }
+        return new Translator.Request(query, oids, context.blank.conventions(), context.blank.catalog());
     }
 
     @CanIgnoreReturnValue

@@ -115,7 +115,8 @@ final class QuerySession implements Session {
                 () -> query.reading().meaning().rights());
         Result rows = runner.run(query, values).started();
         if (query.reading().translated().isRepeatable()) {
-            shared.workload().note(client, query.reading().translated().plan().form().id(), query.query(), values, startNanos);
+            shared.workload()
+                    .note(client, query.reading().translated().plan().form().id(), query.query(), values, startNanos);
         }
         return rows;
     }

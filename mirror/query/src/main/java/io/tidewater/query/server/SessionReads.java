@@ -57,6 +57,9 @@ final class SessionReads {
 
     private record Pinned(Snapshot snapshot, long sinceNanos, Optional<ReadOptions.OwnWrite> awaited) {}
 
+    /** The settings that concern reads, parsed. */
+    private record Wishes(SessionSettings.State state, long minPosition, Duration maxStaleness, boolean whenCutOff) {}
+
     private final Mirror mirror;
     private final Database database;
     private final Client client;
@@ -67,6 +70,7 @@ final class SessionReads {
     private long lastPosition = -1;
     private Optional<ReadOptions.OwnWrite> ownWrite = Optional.empty();
     private int movesLeft;
+    private @Nullable Wishes wishes;
 
     SessionReads(Mirror mirror, Database database, Client client, Environment environment, Duration retention) {
         this.mirror = mirror;
@@ -217,18 +221,30 @@ final class SessionReads {
     }
 
     private ReadOptions options() {
-        SessionSettings settings = client.settings();
-        Duration staleness = settings.getDuration(MAX_STALENESS);
+        Wishes now = wishes();
         return new ReadOptions(
-                new Position(Math.max(lastPosition, settings.getLong(MIN_POSITION))),
-                staleness.isZero() ? null : staleness,
-                settings.getBoolean(WHEN_CUT_OFF),
+                new Position(Math.max(lastPosition, now.minPosition)),
+                now.maxStaleness.isZero() ? null : now.maxStaleness,
+                now.whenCutOff,
                 this::checkWanted,
                 ownWrite());
     }
 
+    @SuppressWarnings("ReferenceEquality") // The state is one object until it changes.
+    private Wishes wishes() {
+        SessionSettings settings = client.settings();
+        if (wishes == null || wishes.state != settings.state()) {
+            wishes = new Wishes(
+                    settings.state(),
+                    settings.getLong(MIN_POSITION),
+                    settings.getDuration(MAX_STALENESS),
+                    settings.getBoolean(WHEN_CUT_OFF));
+        }
+        return wishes;
+    }
+
     private Optional<ReadOptions.OwnWrite> ownWrite() {
-        long position = client.settings().getLong(MIN_POSITION);
+        long position = wishes().minPosition;
         if (ownWrite.map(ReadOptions.OwnWrite::position).orElse(0L) != position) {
             ownWrite = position == 0
                     ? Optional.empty()

@@ -1,5 +1,7 @@
 package io.tidewater.query.server;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import io.tidewater.base.Environment;
 import io.tidewater.pgsql.PgException;
@@ -36,6 +38,9 @@ final class SessionRights {
 
     private static final Set<String> TIME_OUTS = Set.of("statement_timeout", "idle_in_transaction_session_timeout");
 
+    /** Sessions with equal rights hold one object, so a plan that has accepted it need not check it again. */
+    private static final Interner<Rights> INTERNED = Interners.newWeakInterner();
+
     private record Known(Grants grants, SourceAccess access, String role, Rights rights) {}
 
     private final Users users;
@@ -67,7 +72,7 @@ final class SessionRights {
                 .or(() -> Optional.of(SourceAccess.NONE).filter(_ -> granted.owner() || read.isEmpty()))
                 .orElseThrow(() -> Denials.unknown("the newest privileges"));
         if (known == null || known.grants != granted || known.access != access || !known.role.equals(role)) {
-            known = new Known(granted, access, role, rights(granted, access, role));
+            known = new Known(granted, access, role, INTERNED.intern(rights(granted, access, role)));
         }
         return known.rights;
     }

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import com.google.common.collect.Lists;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Lexer;
@@ -44,6 +45,7 @@ final class SettingCalls implements Statement {
     private final Runnable settleDefaults;
     private final Runnable fixPosition;
     private final List<Item> items;
+    private final List<Field> fields;
     private final List<PgType> parameterTypes;
 
     private SettingCalls(
@@ -56,6 +58,7 @@ final class SettingCalls implements Statement {
         this.settleDefaults = settleDefaults;
         this.fixPosition = fixPosition;
         this.items = items;
+        fields = List.copyOf(Lists.transform(items, Item::field));
         this.parameterTypes = parameterTypes;
     }
 
@@ -91,7 +94,7 @@ final class SettingCalls implements Statement {
 
     @Override
     public List<Field> fields() {
-        return items.stream().map(Item::field).toList();
+        return fields;
     }
 
     @Override

@@ -3,11 +3,14 @@ package io.tidewater.query.server;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.function.LiteralOperands;
@@ -52,6 +55,25 @@ final class Translations {
         @Override
         public int hashCode() {
             return System.identityHashCode(tables);
+        }
+    }
+
+    /** Of a request that comes from {@link #context}, whose large parts therefore need no comparing. */
+    private record Key(Translator.Request request) {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public boolean equals(Object other) {
+            return other instanceof Key(Translator.Request that)
+                    && request.catalog() == that.catalog()
+                    && request.conventions() == that.conventions()
+                    && request.equals(that);
+        }
+
+        @Override
+        public int hashCode() {
+            return request.sql().hashCode()
+                    ^ System.identityHashCode(request.catalog())
+                    ^ System.identityHashCode(request.conventions());
         }
     }
 
@@ -102,6 +124,8 @@ final class Translations {
     private record Cached(QueryPlan plan, LiteralOperands literals, int characters) {}
 
     private final Counter made;
+    private final Interner<Conventions> knownConventions = Interners.newWeakInterner();
+    private final Interner<Catalog> knownCatalogs = Interners.newWeakInterner();
     private final Cache<String, Variation> variations = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(2 * MAX_CHARACTERS)
@@ -113,14 +137,19 @@ final class Translations {
             .maximumSize(16)
             .build(schemas -> new RelationNamespace(schemas.tables(), schemas.database()));
 
-    private final RecurringCache<Translator.Request, Cached> plans =
-            new RecurringCache<>(MAX_CHARACTERS, Cached::characters);
+    private final RecurringCache<Key, Cached> plans = new RecurringCache<>(MAX_CHARACTERS, Cached::characters);
 
     private final Cache<Translator.Request, Lock> turns =
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     Translations(Metrics metrics) {
         made = metrics.counter("translations");
+    }
+
+    /** A request without a text, from which all that are translated here must be made. */
+    Translator.Request context(Conventions conventions, Catalog catalog) {
+        return new Translator.Request(
+                "", List.of(), knownConventions.intern(conventions), knownCatalogs.intern(catalog));
     }
 
     RelationNamespace namespace(Snapshot snapshot) {
@@ -152,7 +181,7 @@ final class Translations {
 
     /** Notes that a session runs it again, so that later ones find the same plan. */
     void keep(Translated translated) {
-        var _ = plans.get(translated.request);
+        var _ = plans.get(new Key(translated.request));
     }
 
     private Translated withParameters(
@@ -189,7 +218,7 @@ final class Translations {
     }
 
     private Cached find(RelationNamespace namespace, Translator.Request request) {
-        Cached known = plans.get(request);
+        Cached known = plans.get(new Key(request));
         return known != null ? known : translateOnce(namespace, request);
     }
 
@@ -198,9 +227,9 @@ final class Translations {
         Lock turn = turns.get(request, _ -> new ReentrantLock());
         boolean mine = awaitTurn(turn);
         try {
-            Cached known = plans.get(request);
+            Cached known = plans.get(new Key(request));
             // Sessions that translate it at the same time must end up with one plan, and so with one shape.
-            return known != null ? known : plans.addIfAbsent(request, make(namespace, request));
+            return known != null ? known : plans.addIfAbsent(new Key(request), make(namespace, request));
         } finally {
             if (mine) {
                 turn.unlock();

@@ -1,7 +1,4 @@
 package io.tidewater.query.warm;
-import io.tidewater.base.Threads;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -11,6 +8,7 @@ import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.base.Threads;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgwire.server.Backend;
@@ -21,7 +19,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
@@ -57,14 +57,14 @@ public final class WarmUp implements AutoCloseable {
     private final long startNanos;
     private final Thread thread;
     private final Workload own;
-private final SavedWorkload saved;
-private final ScheduledExecutorService saver = Threads.scheduler("workload", 1);
-private volatile boolean alone;
-private volatile boolean ended;
+    private final SavedWorkload saved;
+    private final ScheduledExecutorService saver = Threads.scheduler("workload", 1);
+    private volatile boolean alone;
+    private volatile boolean ended;
 
     /** Offers this node's workload to its peers, and begins with theirs once the node can answer. */
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the node closes.
-public WarmUp(
+    public WarmUp(
             NodeContext context,
             Backend backend,
             Workload own,
@@ -75,9 +75,13 @@ public WarmUp(
         this.backend = backend;
         environment = context.environment();
         startNanos = environment.nanoTime();
-this.own = own;
-saved = new SavedWorkload(context.self().dataDir().resolve("workload.json"));
-saver.scheduleWithFixedDelay(() -> saved.save(own.remembered()), SAVE_INTERVAL.toSeconds(), SAVE_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+        this.own = own;
+        saved = new SavedWorkload(context.self().dataDir().resolve("workload.json"));
+        saver.scheduleWithFixedDelay(
+                () -> saved.save(own.remembered()),
+                SAVE_INTERVAL.toSeconds(),
+                SAVE_INTERVAL.toSeconds(),
+                TimeUnit.SECONDS);
         port.offer(GREETING, (_, out) -> {
             out.write(Json.bytes(own.recent()));
             out.close();
@@ -93,9 +97,11 @@ saver.scheduleWithFixedDelay(() -> saved.save(own.remembered()), SAVE_INTERVAL.t
     }
 
     /** Whether clients are better off with a peer for now. */
-public boolean holdsClientsBack() { return !alone && !isOver(); }
+    public boolean holdsClientsBack() {
+        return !alone && !isOver();
+    }
 
-private boolean isOver() {
+    private boolean isOver() {
         return ended || environment.nanoTime() - startNanos > LIMIT.toNanos();
     }
 
@@ -103,15 +109,15 @@ private boolean isOver() {
     @Override
     public void close() {
         saver.shutdownNow();
-ended = true;
+        ended = true;
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
     private void warm(BooleanSupplier canAnswer, ThreadFactory threads) {
         List<Sample> ofPeer = peersSamples();
-alone = ofPeer.size() < Workload.MIN_SAMPLES;
-List<Sample> samples = alone ? saved.load() : ofPeer;
-if (samples.isEmpty()) {
+        alone = ofPeer.size() < Workload.MIN_SAMPLES;
+        List<Sample> samples = alone ? saved.load() : ofPeer;
+        if (samples.isEmpty()) {
             return;
         }
         while (!canAnswer.getAsBoolean() && !isOver()) {
@@ -124,7 +130,9 @@ if (samples.isEmpty()) {
         rehearsing.forEach(Thread::start);
         rehearsing.forEach(Uninterruptibles::joinUninterruptibly);
         LOG.info(
-                "Warmed up with about {} runs of {} queries, in {} ms.", runs.sum(), alone ? "its earlier" : "a peer's",
+                "Warmed up with about {} runs of {} queries, in {} ms.",
+                runs.sum(),
+                alone ? "its earlier" : "a peer's",
                 Duration.ofNanos(environment.nanoTime() - startNanos).toMillis());
     }
 
@@ -137,7 +145,9 @@ if (samples.isEmpty()) {
                         .filter(sample -> !isOver() && isSlow(sample, sessions))
                         .count();
                 runs.add(samples.size());
-                if (alone && !own.recent().isEmpty()) { return; } else if (slow > samples.size() / 100) {
+                if (alone && !own.recent().isEmpty()) {
+                    return;
+                } else if (slow > samples.size() / 100) {
                     fastSince = environment.nanoTime();
                 }
             }

@@ -28,7 +28,7 @@ public final class NewestAccess {
     private final LoadingCache<Attributes, SourceAccess> records =
             CacheBuilder.newBuilder().weakKeys().maximumSize(8).build(CacheLoader.from(this::parse));
 
-    private record Amended(Attributes database, Bulletin bulletin, SourceAccess access) {}
+    private record Amended(Attributes database, @Nullable Bulletin bulletin, SourceAccess access) {}
 
     private volatile @Nullable Amended amended;
     private SourceAccess last = SourceAccess.NONE;
@@ -57,15 +57,13 @@ public final class NewestAccess {
     @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
     private SourceAccess record(Attributes database) {
         Bulletin posted = bulletin.get().orElse(null);
-        if (posted == null) {
-            return records.getUnchecked(database);
-        }
+
         Amended known = amended;
         if (known == null || known.database != database || known.bulletin != posted) {
             known = new Amended(
                     database,
                     posted,
-                    posted.supersedes(database)
+                    posted != null && posted.supersedes(database)
                             ? parse(database.withTopic(SourceAccess.TOPIC, posted.entries()))
                             : records.getUnchecked(database));
             amended = known;
