@@ -128,11 +128,17 @@ final class Follower {
 
     /** Tells the committer which indexes this node's queries use or lack. */
     void requestIndexes() {
+        timeline().ifPresent(now -> {
+            now.caches().slices().noteDemand(now.snapshot(Database.LIVE));
+            now.caches().indexDemand().takeDue().forEach(request -> IndexRequests.send(environment, store, request));
+        });
+    }
+
+    void keepUpSlices() {
         timeline()
                 .ifPresent(now -> now.caches()
-                        .indexDemand()
-                        .takeDue()
-                        .forEach(request -> IndexRequests.send(environment, store, request)));
+                        .slices()
+                        .keepUp(() -> now.served(Database.LIVE).snapshot(), retention));
     }
 
     /** In the order of {@link Database}. */

@@ -140,6 +140,10 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             follower.requestIndexes();
             environment.sleep(REQUESTS_PERIOD);
         });
+        loop("keep tenants' slices current", () -> {
+            follower.keepUpSlices();
+            environment.sleep(REQUESTS_PERIOD);
+        });
         loop("fetch new changes", () -> {
             CompletableFuture<Void> next =
                     follower.timeline().map(Timeline::nextEntry).orElseGet(CompletableFuture::new);
@@ -197,6 +201,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 follower.followVersions(isClient() ? CLIENT_PERIOD : Duration.ZERO);
             }
 
+            follower.keepUpSlices();
             follower.requestIndexes();
             failures.clear();
         } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {

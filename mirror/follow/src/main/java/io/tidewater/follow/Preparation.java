@@ -54,6 +54,7 @@ final class Preparation {
                                 .filter(part -> part instanceof Part.Pending pending && pending.through() > after)
                                 .map(Part.class::cast)
                                 .toList()));
+        caches.slices().follow(head);
         mask(warmer, history, Math.max(after + 1, history.servedBatch()));
         return true;
     }
@@ -81,7 +82,10 @@ final class Preparation {
 
     void warmRecentFiles(Duration limit) {
         MirrorSnapshot live = timeline.history().served(caches);
-        new Warmer(caches, limit).fetchRecent(Lists.transform(caches.inUse(live::has), live::parts));
+        List<TableParts> tables = Lists.transform(caches.inUse(live::has), live::parts);
+        var warmer = new Warmer(caches, limit);
+        warmer.fetchRuns(tables);
+        warmer.fetchRecent(tables);
     }
 
     /** Warms the files that the version brings, for at most the limit. It must be one that can be adopted. */
@@ -92,6 +96,8 @@ final class Preparation {
             return;
         }
         MirrorSnapshot before = history.served(caches);
+        // Once the version is adopted, the batches that it has compacted can no longer be told apart.
+        caches.slices().follow(before);
         MirrorSnapshot after = history.adopt(version).served(caches);
         List<TableParts> tables = new ArrayList<>();
         List<List<Part>> added = new ArrayList<>();

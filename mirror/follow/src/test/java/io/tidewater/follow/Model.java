@@ -1,6 +1,7 @@
 package io.tidewater.follow;
 
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.TopN;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
@@ -9,6 +10,7 @@ import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.schema.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,20 @@ public final class Model {
             }
         }
         return List.copyOf(rows.values());
+    }
+
+    /** The first rows by the column, and all that tie with the last of them. */
+    static List<Event> best(List<Event> rows, Column column, TopN topN) {
+        Comparator<Value> values =
+                topN.descending() ? ValueOrder.of(column.type()).reversed() : ValueOrder.of(column.type());
+        Comparator<Event> order = Comparator.comparing(
+                row -> row.value(column),
+                topN.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
+        List<Event> sorted = rows.stream().sorted(order).toList();
+        return sorted.stream()
+                .filter(row ->
+                        sorted.size() <= topN.limit() || order.compare(row, sorted.get((int) topN.limit() - 1)) <= 0)
+                .toList();
     }
 
     public static boolean passes(Filter filter, Function<Column, Value> row, Function<Integer, Column> columns) {

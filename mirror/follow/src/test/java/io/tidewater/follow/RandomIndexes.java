@@ -5,6 +5,7 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexDefinition;
@@ -14,7 +15,10 @@ import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** Indexes a written mirror with apply's own writer, at random: some columns, some files, some merges, some losses. */
 final class RandomIndexes {
@@ -36,9 +40,16 @@ final class RandomIndexes {
     }
 
     void step() {
+        step(_ -> true, _ -> List.of());
+    }
+
+    /** @param ancestors of the table with an id */
+    void step(Predicate<Column> indexed, IntFunction<List<Ancestor>> ancestors) {
         for (int tableId : mirror.state().tables().keySet()) {
             for (Column column : mirror.state().table(tableId).schema().columns()) {
-                define(mirror.state().table(tableId), column);
+                if (indexed.test(column)) {
+                    define(mirror.state().table(tableId), column, ancestors.apply(tableId));
+                }
             }
             TableState table = mirror.state().table(tableId);
             table.indexes().values().stream()
@@ -47,7 +58,7 @@ final class RandomIndexes {
         }
     }
 
-    private void define(TableState table, Column indexed) {
+    private void define(TableState table, Column indexed, List<Ancestor> ancestors) {
         if (table.indexes().values().stream()
                 .noneMatch(index -> index.definition().columnId() == indexed.id())) {
             boolean all = random.nextBoolean();
@@ -58,8 +69,16 @@ final class RandomIndexes {
                             || table.schema().keyColumnIds().contains(id))
                     .toList();
             long id = mirror.state().version().next().value();
-            mirror.commit(
-                    List.of(new Change.IndexDefined(table.id(), new IndexDefinition(id, indexed.id(), held, true, 0))));
+            mirror.commit(List.of(new Change.IndexDefined(
+                    table.id(),
+                    new IndexDefinition(
+                            id,
+                            indexed.id(),
+                            ancestors,
+                            OptionalInt.empty(),
+                            held,
+                            IndexDefinition.Origin.COMMAND,
+                            0))));
         }
     }
 

@@ -87,8 +87,7 @@ class ShortcutMemoryTest {
         assertThat(last(1 << 20, first).rows).isEqualTo(ROWS);
     }
 
-    @Test
-    void aCoveringIndexIsReadOnlyIfThereIsRoomForItsEntries() {
+    private void indexKinds() {
         var definition =
                 new IndexDefinition(written.state().version().next().value(), KIND, List.of(ID, KIND, BODY), true, 0);
         written.commit(List.of(new Change.IndexDefined(1, definition)));
@@ -110,7 +109,22 @@ class ShortcutMemoryTest {
                         .run()
                         .orElseThrow())));
         node.step();
+    }
+
+    @Test
+    void aSliceIsLoadedOnlyIfThereIsRoomAndIsThenCountedByTheCache() {
+        indexKinds();
         ScanRequest ofKind = ScanRequest.of(1, List.of(BODY), Filter.equal(KIND, new Value.OfLong(1)));
+
+        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, false));
+        assertThat(last(100 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, true));
+        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, true));
+    }
+
+    @Test
+    void aCoveringIndexIsReadOnlyIfThereIsRoomForItsEntries() {
+        indexKinds();
+        ScanRequest ofKind = ScanRequest.of(1, List.of(BODY), Filter.below(KIND, new Value.OfLong(1), false));
 
         Outcome indexed = last(100 << 20, ofKind);
 

@@ -30,7 +30,6 @@ import io.tidewater.testkit.SeededEnvironment;
 import io.tidewater.testkit.Slow;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -68,7 +67,7 @@ class SnapshotModelTest {
         Set<String> used = new TreeSet<>();
         seeds().forEach(seed -> used.addAll(new Run(seed, 60, 8).playIndexed(80)));
         used.addAll(new Run(1, 6_000, 12_000).playIndexed(12));
-        assertThat(used).containsExactly("covering", "index");
+        assertThat(used).containsExactly("covering", "index", "slice");
     }
 
     private static final class Run {
@@ -267,19 +266,7 @@ class SnapshotModelTest {
             Filter filter = tables.filter(source.columns, 1);
             Column column = tables.pick(source.columns);
             var topN = new TopN(column.id(), random.nextBoolean(), random.nextBoolean(), 1 + random.nextInt(20));
-            Comparator<Value> values =
-                    (left, right) -> ValueOrder.of(column.type()).compare(left, right);
-            values = topN.descending() ? values.reversed() : values;
-            Comparator<Event> order = Comparator.comparing(
-                    row -> row.value(column),
-                    topN.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
-            List<Event> best = source.passing(filter).stream().sorted(order).toList();
-            if (best.size() > topN.limit()) {
-                Event last = best.get((int) topN.limit() - 1);
-                best = best.stream()
-                        .filter(row -> order.compare(row, last) <= 0)
-                        .toList();
-            }
+            List<Event> best = Model.best(source.passing(filter), column, topN);
             ScanRequest request = source.request(filter, topN, List.of());
             assertSame(Scans.rows(snapshot, request), best, source.columns, request);
         }

@@ -139,6 +139,11 @@ final class WrittenMirror {
 
     /** Publishes the commits so far, and serves all but the last few batches. */
     void publish(int trailingBatches) {
+        publish(trailingBatches, steps(batches.getLast().end().position().value(), position));
+    }
+
+    /** The same with these steps, which the model need not know. */
+    void publish(int trailingBatches, List<TableSteps> steps) {
         Position after = batches.getLast().end().position();
         var head = new Watermark(
                 new Position(position),
@@ -155,7 +160,7 @@ final class WrittenMirror {
                 Optional.empty(),
                 0,
                 unpublished,
-                steps(after.value(), position),
+                steps,
                 List.of(),
                 Optional.of(new Freshness(metalog.last().slot(), new Position(position))));
         batches.add(Span.of(metalog.append(entry.encode()), entry));
@@ -206,8 +211,8 @@ final class WrittenMirror {
             }
             for (Segment segment : steps.segments()) {
                 Deletes deletes = Deletes.of(hidden(segment.file(), visible));
-                changes.add(
-                        new Change.FileAdded(table.id(), new TargetFile(fileId++, segment.file(), deletes, lineage())));
+                changes.add(new Change.FileAdded(
+                        table.id(), new TargetFile(fileId++, segment.file(), deletes, lineage(segment.file()))));
             }
         }
         commit(changes);
@@ -237,7 +242,7 @@ final class WrittenMirror {
         if (!rows.isEmpty()) {
             DataFile file = write(table.schema(), table.schema().columns(), rows);
             changes.add(new Change.FileAdded(
-                    table.id(), new TargetFile(state.nextFileId(), file, Deletes.NONE, lineage())));
+                    table.id(), new TargetFile(state.nextFileId(), file, Deletes.NONE, lineage(file))));
         }
         commit(changes);
     }
@@ -261,8 +266,11 @@ final class WrittenMirror {
         versions.append(entry.encode());
     }
 
-    private Lineage lineage() {
-        return new Lineage(0, Segment.Kind.REWRITES, Position.ZERO, new Position(served()), 0, served() * commitMicros);
+    private Lineage lineage(DataFile file) {
+        long first =
+                contents.get(file).stream().mapToLong(Event::position).min().orElseThrow();
+        return new Lineage(
+                0, Segment.Kind.REWRITES, new Position(first), new Position(served()), 0, served() * commitMicros);
     }
 
     private Mask stored(Deletes.Stored stored) {

@@ -13,6 +13,11 @@ public interface Scan {
     /** A guess at the number of rows, for ordering joins. */
     long estimatedRows();
 
+    /** Whether its rows have been found, so that {@link #estimatedRows} is their very number. */
+    default boolean isExact() {
+        return false;
+    }
+
     /** Whether it reads more than the caches hold, however few rows it yields. */
     default boolean sweeps() {
         return false;
@@ -28,6 +33,11 @@ public interface Scan {
 
         /** A cursor for one thread at a time. It needs no closing. */
         Cursor cursor();
+
+        /** The same for a reader that can take longer batches, of up to so many rows. */
+        default Cursor cursor(int maxRows) {
+            return cursor();
+        }
 
         /** The heap that it and its cursors keep alive between batches, whatever the caches evict. */
         default long heldBytes() {

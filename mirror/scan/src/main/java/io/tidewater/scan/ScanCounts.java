@@ -8,7 +8,7 @@ import java.util.Optional;
  * @param rows the rows in all files, replaced ones included
  * @param rowsSkipped the rows that statistics ruled out unread
  * @param rowsMasked the rows that passed the filter but had been replaced or deleted
- * @param index the index that stood in for files, if one did
+ * @param index the index or slice that stood in for files, if one did
  */
 public record ScanCounts(
         long files,
@@ -19,6 +19,8 @@ public record ScanCounts(
         long rowsMasked,
         long rowsYielded,
         Optional<String> index) {
+    public static final ScanCounts NONE = new ScanCounts(0, 0, 0, 0, 0, 0, 0);
+
     public ScanCounts(
             long files,
             long pendingFiles,

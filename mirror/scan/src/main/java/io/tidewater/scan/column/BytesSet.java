@@ -6,12 +6,14 @@ import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter.Bound;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.state.Labels;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,6 +213,15 @@ final class BytesSet implements ValueSet {
             return Verdict.SOME;
         }
         return isInsideAfter(passed) ? Verdict.ALL : Verdict.NONE;
+    }
+
+    @Override
+    public ValueSet codes() {
+        return LongSet.of(
+                ValueOrder.INTEGERS,
+                Objects.requireNonNull(listed).values.stream()
+                        .mapToLong(value -> Labels.code(new Value.OfBytes(value)))
+                        .toArray());
     }
 
     @Override

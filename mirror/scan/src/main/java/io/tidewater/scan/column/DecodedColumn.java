@@ -6,6 +6,7 @@ import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One column of one row group, immutable, in a few primitive arrays that any row can be read from directly. */
@@ -19,7 +20,7 @@ public sealed interface DecodedColumn extends Weighed
         };
     }
 
-    /** For a column that is read once and not cached. */
+    /** For a column that is read once, or has too few rows to be worth packing. */
     static DecodedColumn forOneUse(ColumnVector vector, ValueOrder order) {
         return vector instanceof LongVector longs && order == ValueOrder.INTEGERS
                 ? new UnpackedColumn(longs)
@@ -51,4 +52,16 @@ public sealed interface DecodedColumn extends Weighed
 
     /** A hash for each row, equal for equal values and well mixed in its high bits. */
     int[] hashes();
+
+    /** The same, with one for each run of equal hashes. */
+    default int[] hashesOfRuns() {
+        int[] hashes = hashes();
+        int count = 0;
+        for (int hash : hashes) {
+            if (count == 0 || hash != hashes[count - 1]) {
+                hashes[count++] = hash;
+            }
+        }
+        return count == hashes.length ? hashes : Arrays.copyOf(hashes, count);
+    }
 }

@@ -184,6 +184,11 @@ final class LongSet implements ValueSet {
     }
 
     @Override
+    public ValueSet codes() {
+        return this;
+    }
+
+    @Override
     public LongSet complement() {
         int count = lows.length;
         long[] gapLows = new long[count + 1];

@@ -23,6 +23,14 @@ public final class Selection {
         return new Selection(Bits.allocate(size), size);
     }
 
+    public static Selection of(int[] rows, int size) {
+        Selection selection = none(size);
+        for (int row : rows) {
+            Bits.set(selection.words, row);
+        }
+        return selection;
+    }
+
     public Selection copy() {
         return new Selection(words.clone(), size);
     }

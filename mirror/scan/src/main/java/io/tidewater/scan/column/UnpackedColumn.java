@@ -2,7 +2,6 @@ package io.tidewater.scan.column;
 
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.LongVector;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Integers just as they were decoded, for a column that is read once, which packing it would not repay. */
@@ -48,7 +47,11 @@ record UnpackedColumn(LongVector vector) implements DecodedColumn {
 
     @Override
     public int[] hashes() {
-        return Arrays.stream(vector.values()).mapToInt(LongSet::hash).toArray();
+        int[] hashes = new int[size()];
+        for (int row = 0; row < hashes.length; row++) {
+            hashes[row] = LongSet.hash(vector.get(row));
+        }
+        return hashes;
     }
 
     @Override

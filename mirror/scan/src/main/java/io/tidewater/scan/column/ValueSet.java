@@ -48,6 +48,9 @@ public sealed interface ValueSet permits LongSet, BytesSet {
 
     ValueSet complement();
 
+    /** The {@linkplain io.tidewater.table.state.Labels#code codes} of its values, which must be listed. */
+    ValueSet codes();
+
     /** How the set covers the values from {@code min} to {@code max}, both included. */
     Verdict covers(Value min, Value max);
 

@@ -3,41 +3,50 @@ package io.tidewater.scan.index;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
-import io.tidewater.base.Work;
+import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
-import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
+import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.split.Predicate;
-import io.tidewater.scan.split.Statistics;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.parquet.ByteRange;
+import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexRun;
-import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.state.Labels;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Finds entries in runs of indexes. Each run costs a request for a directory and one for a page, unless they are cached. */
+/** Finds entries in runs of indexes. A run costs a request for its pages, and before that one for its directory unless that is cached. */
 public final class IndexReader {
     /** An object of an index is missing or fails its checksum. */
     public static final class Damaged extends RuntimeException {
         private static final long serialVersionUID = 1;
+
         private final String object;
 
         Damaged(String object, RuntimeException cause) {
@@ -50,174 +59,241 @@ public final class IndexReader {
         }
     }
 
-    private static final int MOST_REQUESTS = 64;
+    /** A page of one of a run's parts. */
+    public record Page(IndexRun run, DataFile part, DataFile file) {
+        private ByteRange range() {
+            int from = Math.toIntExact(file.offset() - part.offset());
+            return new ByteRange(from, from + file.length());
+        }
 
-    /** A lookup that would read more parts of one run than this is not selective. */
-    private static final int MOST_PARTS = 128;
+        private Extent extent() {
+            return new Extent(file.object(), file.offset(), file.length());
+        }
+    }
 
-    /** Their entries are held decoded all at once. */
-    private static final int PAGES_PER_BUNDLE = 64;
+    /** What is asked of one run: the pages of these parts that may hold such values of the column that they are sorted by. */
+    private record Search(IndexRun run, List<DataFile> parts, Predicate.Within condition) {}
 
-    /** They are joined, sifted, sorted and written. */
-    private static final int COPIES_OF_A_BUNDLE = 4;
+    private record Links(DecodedColumn links, DecodedColumn labels) {}
+
+    /** Each of its two caches takes at most this share of the memory cache's size. */
+    private static final int CACHE_SHARE = 32;
+
+    private static final int BYTES_PER_LISTED_PAGE = 400;
+    private static final int PAGES_AHEAD = 64;
 
     private final Storage storage;
-    private final Cache<Extent, byte[]> cache;
+    private final Map<Extent, CachedBytes> parts = new ConcurrentHashMap<>();
+    private final Cache<Extent, List<DataFile>> directories;
+    private final Cache<Extent, Links> links;
 
     public IndexReader(Storage storage) {
         this.storage = storage;
-        cache = Caffeine.newBuilder()
+        long room = storage.memory().capacityBytes() / CACHE_SHARE;
+        directories = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .maximumWeight(storage.memory().capacityBytes() / 16)
-                .weigher((Extent _, byte[] bytes) -> 200 + bytes.length)
+                .maximumWeight(room)
+                .weigher((Extent _, List<DataFile> pages) -> BYTES_PER_LISTED_PAGE * pages.size())
+                .build();
+        links = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(room)
+                .weigher((Extent _, Links page) -> (int) (page.links.retainedBytes() + page.labels.retainedBytes()))
                 .build();
     }
 
-    /** How many entries the memory for one lookup holds, at about 32 bytes each. */
-    public long affordableEntries() {
-        return storage.memory().capacityBytes() / 16 / 32;
+    /** The pages that may hold entries whose value of the index's column passes the condition. */
+    public List<Page> pages(List<IndexRun> runs, Predicate.Within condition) {
+        return pages(runs.stream()
+                .map(run -> new Search(run, run.parts(), condition))
+                .toList());
     }
 
-    /**
-     * Hands the entries that pass a condition on the indexed column to {@code use}, in bundles of the given columns, none of
-     * them empty. Gives up if they are more than {@code limit}, or the pages to read hold many more than that.
-     *
-     * @param columns among them the indexed one and {@link IndexPages#FILE}, which comes back as the id of the file
-     * @return whether it has handed over all
-     */
-    public boolean find(
-            List<IndexRun> runs, Predicate.Within condition, List<Column> columns, long limit, Consumer<RowBlock> use) {
-        List<Piece> parts = new ArrayList<>();
+    /** The pages of a child table's runs that may hold the children of these values, under whichever tenants they lie. */
+    public List<Page> pagesOfChildren(List<IndexRun> runs, ValueSet parents) {
+        var sought = new Predicate.Within(Labels.LINK, parents.codes());
+        List<Page> linkPages = pages(
+                runs.stream().map(run -> new Search(run, run.links(), sought)).toList());
+        readAhead(linkPages.stream()
+                .filter(page -> !links.asMap().containsKey(page.extent()))
+                .toList());
+        Map<Long, Set<Long>> labelsByRun = new HashMap<>();
+        for (Page page : linkPages) {
+            Links decoded = linksOf(page);
+            Selection selection = Selection.all(page.file.rows());
+            decoded.links.retain(sought.values(), selection);
+            long[] labels = ((LongVector) decoded.labels.take(selection.rows())).values();
+            for (int i = 0; i < labels.length; i++) {
+                if (i == 0 || labels[i] != labels[i - 1]) {
+                    labelsByRun
+                            .computeIfAbsent(page.run.id(), _ -> new HashSet<>())
+                            .add(labels[i]);
+                }
+            }
+        }
+        List<Search> searches = new ArrayList<>();
         for (IndexRun run : runs) {
-            List<Piece> matching = matching(run, run.parts(), condition);
-            if (matching.size() > MOST_PARTS) {
-                return false;
+            Set<Long> labels = labelsByRun.get(run.id());
+            if (labels != null) {
+                searches.add(new Search(run, run.parts(), labelled(labels)));
             }
-            parts.addAll(matching);
         }
-        if (certainEntries(parts, condition) > limit) {
-            return false;
-        }
-        List<Piece> pages = each(
-                        parts,
-                        part -> matching(
-                                part.run,
-                                read(IndexPages.directoryOf(part.file), bytes -> IndexPages.pages(part.file, bytes)),
-                                condition))
-                .stream()
-                .flatMap(List::stream)
-                .toList();
-        // The pages at both ends of a run's matches may hold any number of other values.
-        long edges =
-                2L * runs.size() * pages.stream().mapToInt(Piece::rows).max().orElse(0);
-        if (certainEntries(pages, condition) > limit
-                || pages.stream().mapToLong(Piece::rows).sum() > edges + 4 * limit) {
-            return false;
-        }
-        long found = 0;
-        for (List<Piece> bundle : Lists.partition(pages, PAGES_PER_BUNDLE)) {
-            long bundleBytes = COPIES_OF_A_BUNDLE
-                    * bundle.stream().mapToLong(page -> page.file.groupBytes()).sum();
-            Work.charge(bundleBytes);
-            RowBlock entries = RowBlock.concat(each(bundle, page -> entries(page, condition, columns)));
-            found += entries.size();
-            if (found > limit) {
-                return false;
+        return pages(searches);
+    }
+
+    /** Fetches what a search for one tenant's rows will probably need. */
+    public void fetchTenant(TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant) {
+        Column sorted = index.sortColumn(table);
+        readAhead(pages(
+                runs,
+                index.isChild()
+                        ? labelled(Set.of(Labels.code(tenant)))
+                        : new Predicate.Within(sorted, ValueSet.of(ValueOrder.of(sorted.type()), List.of(tenant)))));
+    }
+
+    private static Predicate.Within labelled(Set<Long> labels) {
+        return new Predicate.Within(
+                Labels.LABEL,
+                ValueSet.of(
+                        ValueOrder.INTEGERS,
+                        labels.stream().<Value>map(Value.OfLong::new).toList()));
+    }
+
+    /** Hands over the entries of each page in turn, and fetches ahead of that. */
+    public void read(List<Page> pages, BiConsumer<IndexRun, Predicate.Rows> reader) {
+        for (int i = 0; i < pages.size(); i++) {
+            if (i % (PAGES_AHEAD / 2) == 0) {
+                readAhead(pages.subList(i, Math.min(pages.size(), i + PAGES_AHEAD)));
             }
-            if (entries.size() > 0) {
-                use.accept(entries);
-            }
-            Work.release(bundleBytes);
+            Page page = pages.get(i);
+            var _ = decoding(page.part, () -> {
+                entriesOf(page).forEach(entries -> reader.accept(page.run, entries));
+                return page;
+            });
         }
-        return true;
     }
 
-    private RowBlock entries(Piece page, Predicate.Within condition, List<Column> columns) {
-        DataFile file = page.file;
-        RowBlock all = read(
-                new Extent(file.object(), file.offset(), file.length()),
-                bytes -> IndexPages.read(file, bytes, 0, columns));
-        return withFileIds(passing(all, columns, condition), columns.indexOf(IndexPages.FILE), page.run);
+    /** The part's bytes, which stay cached until it is {@linkplain #sweep swept}. */
+    public CachedBytes bytesOf(DataFile part) {
+        return parts.computeIfAbsent(IndexPages.directoryOf(part), _ -> new CachedBytes(storage, part));
     }
 
-    private static RowBlock passing(RowBlock entries, List<Column> columns, Predicate.Within condition) {
-        Selection selection = Selection.all(entries.size());
-        DecodedColumn.forOneUse(
-                        entries.column(columns.indexOf(condition.column())),
-                        ValueOrder.of(condition.column().type()))
-                .retain(condition.values(), selection);
-        return entries.take(selection.rows());
+    /** Frees what belongs to none of the runs. */
+    public void sweep(Stream<IndexRun> current) {
+        if (!parts.isEmpty()) {
+            Set<Extent> kept = current.flatMap(IndexRun::stored)
+                    .map(IndexPages::directoryOf)
+                    .collect(Collectors.toSet());
+            parts.forEach((directory, bytes) -> {
+                if (!kept.contains(directory)) {
+                    parts.remove(directory);
+                    directories.invalidate(directory);
+                    bytes.release();
+                }
+            });
+        }
     }
 
-    private static RowBlock withFileIds(RowBlock entries, int column, IndexRun run) {
-        List<ColumnVector> vectors = new ArrayList<>(entries.columns());
-        vectors.set(
-                column,
-                LongVector.of(Arrays.stream(((LongVector) entries.column(column)).values())
-                        .map(place -> run.fileIds().get((int) place))
-                        .toArray()));
-        return new RowBlock(vectors);
+    private List<Page> pages(List<Search> searches) {
+        List<Search> narrowed = new ArrayList<>();
+        for (Search search : searches) {
+            List<DataFile> matching = new ArrayList<>();
+            addMatching(search.parts, search.condition, matching::add);
+            for (DataFile part : matching) {
+                if (!directories.asMap().containsKey(IndexPages.directoryOf(part))) {
+                    bytesOf(part).readAhead(part.indexOffset(), part.indexLength());
+                }
+            }
+            narrowed.add(new Search(search.run, matching, search.condition));
+        }
+        List<Page> pages = new ArrayList<>();
+        for (Search search : narrowed) {
+            for (DataFile part : search.parts) {
+                addMatching(directoryOf(part), search.condition, file -> pages.add(new Page(search.run, part, file)));
+            }
+        }
+        return pages;
     }
 
-    private static List<Piece> matching(IndexRun run, List<DataFile> files, Predicate.Within condition) {
-        return files.stream()
-                .map(file -> new Piece(run, file))
-                .filter(piece -> condition.verdict(piece) != Verdict.NONE)
-                .toList();
+    /** Halves the files, which are in the order of the condition's column, until their bounds decide. */
+    private static void addMatching(List<DataFile> files, Predicate.Within condition, Consumer<DataFile> matching) {
+        if (files.size() == 1) {
+            if (condition.verdict(new PageBounds(files.getFirst())) != Verdict.NONE) {
+                matching.accept(files.getFirst());
+            }
+        } else if (!files.isEmpty() && mayMatch(files.getFirst(), files.getLast(), condition)) {
+            addMatching(files.subList(0, files.size() / 2), condition, matching);
+            addMatching(files.subList(files.size() / 2, files.size()), condition, matching);
+        }
     }
 
-    private static long certainEntries(List<Piece> pieces, Predicate.Within condition) {
-        return pieces.stream()
-                .filter(piece -> condition.verdict(piece) == Verdict.ALL)
-                .mapToLong(Piece::rows)
-                .sum();
+    private static boolean mayMatch(DataFile first, DataFile last, Predicate.Within condition) {
+        Value min = first.stats(condition.column()).min();
+        ColumnStats top = last.stats(condition.column());
+        Value max = top.max();
+        return min == null
+                || max == null
+                || top.nanCount() > 0
+                || condition.values().covers(min, max) != Verdict.NONE;
     }
 
-    private <T> T read(Extent extent, Function<byte[], T> decoder) {
+    private List<DataFile> directoryOf(DataFile part) {
+        Extent extent = IndexPages.directoryOf(part);
+        List<DataFile> pages = directories.getIfPresent(extent);
+        if (pages == null) {
+            pages = decoding(
+                    part, () -> IndexPages.pages(part, bytesOf(part).read(part.indexOffset(), part.indexLength())));
+            directories.put(extent, pages);
+        }
+        return pages;
+    }
+
+    private Links linksOf(Page page) {
+        Links decoded = links.getIfPresent(page.extent());
+        if (decoded == null) {
+            RowBlock block =
+                    decoding(page.part, () -> IndexPages.read(page.file, bytesOf(page), 0, Labels.LINK_COLUMNS));
+            decoded = new Links(
+                    DecodedColumn.of(block.column(0), ValueOrder.INTEGERS),
+                    DecodedColumn.of(block.column(1), ValueOrder.INTEGERS));
+            links.put(page.extent(), decoded);
+        }
+        return decoded;
+    }
+
+    private List<PageEntries> entriesOf(Page page) {
+        ByteSource source = ByteSource.of(bytesOf(page), 0);
+        return Lists.transform(FileIndex.read(page.file, source).rowGroups(), group -> new PageEntries(group, source));
+    }
+
+    private byte[] bytesOf(Page page) {
+        return bytesOf(page.part).read(page.range().from(), page.file.length());
+    }
+
+    /** Neighbouring pages take one request. */
+    private void readAhead(List<Page> pages) {
+        for (int first = 0, next = 1; first < pages.size(); first = next++) {
+            Page start = pages.get(first);
+            while (next < pages.size()
+                    && pages.get(next).part.equals(start.part)
+                    && pages.get(next).range().from()
+                                    - pages.get(next - 1).range().to()
+                            <= ByteRange.CHEAP_GAP_BYTES) {
+                next++;
+            }
+            bytesOf(start.part)
+                    .readAhead(
+                            start.range().from(),
+                            pages.get(next - 1).range().to() - start.range().from());
+        }
+    }
+
+    private <T> T decoding(DataFile part, Supplier<T> work) {
         try {
-            byte[] cached = cache.getIfPresent(extent);
-            byte[] bytes = cached != null ? cached : storage.fetch(extent.object(), extent.offset(), extent.length());
-            T decoded = decoder.apply(bytes);
-            cache.put(extent, bytes);
-            return decoded;
+            return work.get();
         } catch (MissingFileException | CorruptDataException e) {
-            cache.invalidate(extent);
-            throw new Damaged(extent.object(), e);
-        }
-    }
-
-    /** Runs a task that may wait for the store for each item, many at once, so that the caller can stop waiting. */
-    public <T, R> List<R> each(List<T> items, Function<T, R> task) {
-        if (items.isEmpty()) {
-            return List.of();
-        }
-        AtomicInteger next = new AtomicInteger();
-        AtomicReferenceArray<R> results = new AtomicReferenceArray<>(items.size());
-        Waits.forStore(() -> storage.environment()
-                .inParallel(Collections.nCopies(Math.min(items.size(), MOST_REQUESTS), next), shared -> {
-                    for (int i; (i = shared.getAndIncrement()) < items.size(); ) {
-                        results.set(i, task.apply(items.get(i)));
-                    }
-                    return shared;
-                }));
-        return IntStream.range(0, items.size()).mapToObj(results::get).toList();
-    }
-
-    /** A part or a page. */
-    private record Piece(IndexRun run, DataFile file) implements Statistics {
-        @Override
-        public int rows() {
-            return file.rows();
-        }
-
-        @Override
-        public long recency() {
-            return 0;
-        }
-
-        @Override
-        public ColumnStats stats(Column column) {
-            return file.stats(column);
+            bytesOf(part).release();
+            throw new Damaged(part.object(), e);
         }
     }
 }

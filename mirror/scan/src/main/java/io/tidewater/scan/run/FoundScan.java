@@ -1,13 +1,10 @@
 package io.tidewater.scan.run;
 
-import io.tidewater.base.Work;
+import com.google.common.collect.Lists;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.table.vector.ColumnVector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,18 +14,18 @@ record FoundScan(List<Hit> hits, TableView view, List<Column> output, Reading re
         implements TableScan {
     @Override
     public Optional<ValueSet> values(Column column) {
-        return Work.ifAffordable(() -> {
-            List<ColumnVector> vectors = new ArrayList<>();
-            long taken = 0;
-            for (Hit hit : hits) {
-                vectors.add(view.group(hit.part(), hit.group()).column(column).take(hit.rows()));
-                Work.charge(vectors.getLast().retainedBytes());
-                taken += vectors.getLast().retainedBytes();
-            }
-            ValueSet values = ValueSet.ofVectors(ValueOrder.of(column.type()), vectors);
-            Work.release(taken);
-            return values;
-        });
+        return TableScan.valuesOf(
+                column,
+                Lists.transform(
+                        hits,
+                        hit -> view.group(hit.part(), hit.group())
+                                .column(column)
+                                .take(hit.rows())));
+    }
+
+    @Override
+    public boolean isExact() {
+        return true;
     }
 
     @Override

@@ -45,6 +45,10 @@ record HitPass(
 
     @Override
     public int parallelism() {
+        return threadsFor(rows);
+    }
+
+    static int threadsFor(long rows) {
         return Math.clamp(rows / ROWS_PER_THREAD, 1, MAX_THREADS);
     }
 

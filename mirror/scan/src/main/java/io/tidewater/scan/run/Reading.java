@@ -9,12 +9,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /** One statement's access to files. */
-final class Reading implements Cancellation {
+public final class Reading implements Cancellation {
     private final Storage storage;
     private final Cancellation cancellation;
     private final Queue<Runnable> beforeWait = new ConcurrentLinkedQueue<>();
 
-    Reading(Storage storage, Cancellation cancellation) {
+    public Reading(Storage storage, Cancellation cancellation) {
         this.storage = storage;
         this.cancellation = cancellation;
     }
@@ -23,17 +23,17 @@ final class Reading implements Cancellation {
         return storage;
     }
 
-    Cancellation cancellation() {
+    public Cancellation cancellation() {
         return cancellation;
     }
 
     /** Runs work that reads files, so that it can be cancelled while it waits and fails with a {@link ReadException}. */
-    <T> T run(Supplier<T> work) {
+    public <T> T run(Supplier<T> work) {
         return ReadException.translating(storage::whyMissing, () -> Waits.checking(storage.environment(), this, work));
     }
 
     /** For fetching ahead that a statement which finds everything in the caches should not pay for. */
-    void beforeNextWait(Runnable fetch) {
+    public void beforeNextWait(Runnable fetch) {
         beforeWait.add(fetch);
     }
 

@@ -1,22 +1,20 @@
 package io.tidewater.scan.run;
 
-import io.tidewater.scan.Cancellation;
+import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.split.Predicate;
-import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.SemiJoin;
-import io.tidewater.table.filter.TopN;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
-import io.tidewater.table.schema.ColumnType.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the first stages of one statement's scans together. It finds the rows of each top-N. Then, starting with the
@@ -26,9 +24,10 @@ import java.util.function.Function;
 public final class StatementScans {
     /** A side with more rows than this passes on only the range of its values. */
     private static final int MAX_JOIN_VALUES = 400_000;
-
     /** Estimates are rough, so a side is tried even if it looks this many times too large. */
     private static final int ESTIMATE_SLACK = 16;
+    /** Joining so many rows in memory costs less than narrowing them first. */
+    private static final int FEW_ROWS = 64;
 
     /** A semi-join between two scans, by their indexes. */
     private record Reduction(int source, Column sourceColumn, int target, Column targetColumn) {}
@@ -38,48 +37,43 @@ public final class StatementScans {
 
     private StatementScans() {}
 
+    /**
+     * @param needed for each request, the ids of all columns that the statement reads of it
+     * @param inMemory for a request's place in the list, the rows that pass its filter, if they are at hand
+     */
     public static List<Scan> open(
             List<ScanRequest> requests,
-            Function<ScanRequest, TableParts> parts,
+            List<TableParts> tables,
+            List<ImmutableIntArray> needed,
+            IntFunction<@Nullable ChunkScan> inMemory,
             TableCaches caches,
-            Cancellation cancellation) {
-        var reading = new Reading(caches.storage(), cancellation);
-        return reading.run(() -> {
-            cancellation.check();
-            var statement = new StatementScans();
-            List<TableAt> tables = new ArrayList<>();
-            for (ScanRequest request : requests) {
-                TableParts table = parts.apply(request);
-                tables.add(table.table());
-                statement.references.add(new TableReference(request, table, caches, reading));
-                SplitScan scan = statement.references.getLast().open();
-                scan.prefetchKeys();
-                TopN topN = request.topN();
-                statement.scans.add(
-                        topN != null && topN.limit() > 0 && topN.limit() <= BestRows.MAX_LIMIT
-                                ? scan.findBest(topN)
-                                : scan);
+            Reading reading) {
+        var statement = new StatementScans();
+        for (int i = 0; i < requests.size(); i++) {
+            var reference = new TableReference(requests.get(i), needed.get(i), tables.get(i), caches, reading);
+            statement.references.add(reference);
+            ChunkScan held = inMemory.apply(i);
+            statement.scans.add(reference.best(held != null ? held : reference.open()));
+        }
+        statement.reduce(reductions(requests, tables));
+        for (TableScan scan : statement.scans) {
+            if (scan instanceof SplitScan unfound) {
+                unfound.prefetchKeys();
+                unfound.readAhead();
             }
-            statement.reduce(reductions(requests, tables));
-            for (TableScan scan : statement.scans) {
-                if (scan instanceof SplitScan unfound) {
-                    unfound.prefetchKeys();
-                    unfound.readAhead();
-                }
-            }
-            return List.<Scan>copyOf(statement.scans);
-        });
+        }
+        return Collections.unmodifiableList(statement.scans);
     }
 
-    private static List<Reduction> reductions(List<ScanRequest> requests, List<TableAt> tables) {
+    private static List<Reduction> reductions(List<ScanRequest> requests, List<TableParts> tables) {
         List<Reduction> reductions = new ArrayList<>();
         for (int target = 0; target < requests.size(); target++) {
             for (SemiJoin join : requests.get(target).semiJoins()) {
                 var reduction = new Reduction(
                         join.otherScan(),
-                        tables.get(join.otherScan()).column(join.otherColumnId()),
+                        tables.get(join.otherScan()).table().column(join.otherColumnId()),
                         target,
-                        tables.get(target).column(join.columnId()));
+                        tables.get(target).table().column(join.columnId()));
                 if (requests.get(target).topN() == null
                         && compareAlike(reduction.sourceColumn.type(), reduction.targetColumn.type())) {
                     reductions.add(reduction);
@@ -90,14 +84,17 @@ public final class StatementScans {
     }
 
     private void reduce(List<Reduction> open) {
-        while (!open.isEmpty()) {
+        while (true) {
+            open.removeIf(reduction -> !mayShrink(scans.get(reduction.target)));
+            if (open.isEmpty()) {
+                return;
+            }
             int source = Collections.min(
-                    open.stream().map(Reduction::source).distinct().toList(),
-                    Comparator.comparingLong(index -> scans.get(index).estimatedRows()));
-            List<Reduction> useful = open.stream()
-                    .filter(reduction -> reduction.source == source && scans.get(reduction.target) instanceof SplitScan)
-                    .toList();
-            open.removeIf(reduction -> reduction.source == source);
+                            open,
+                            Comparator.comparingLong(it -> scans.get(it.source).estimatedRows()))
+                    .source;
+            List<Reduction> useful = new ArrayList<>();
+            open.removeIf(reduction -> reduction.source == source && useful.add(reduction));
             long estimate = scans.get(source).estimatedRows();
             if (scans.get(source) instanceof SplitScan unfound
                     && estimate <= (long) MAX_JOIN_VALUES * ESTIMATE_SLACK
@@ -105,35 +102,50 @@ public final class StatementScans {
                             .anyMatch(reduction -> scans.get(reduction.target).estimatedRows() > 2 * estimate)) {
                 scans.set(source, unfound.findAtMost(MAX_JOIN_VALUES));
             }
-            for (Reduction reduction : useful) {
-                if (scans.get(reduction.target) instanceof SplitScan target) {
-                    scans.get(source)
-                            .values(reduction.sourceColumn)
-                            .ifPresent(values -> scans.set(
-                                    reduction.target,
-                                    references
-                                            .get(reduction.target)
-                                            .narrowed(target, new Predicate.Within(reduction.targetColumn, values))));
-                }
-            }
+            useful.forEach(this::narrow);
         }
     }
 
+    private static boolean mayShrink(TableScan scan) {
+        return scan instanceof SplitScan || (scan instanceof ChunkScan && scan.estimatedRows() > FEW_ROWS);
+    }
+
+    private void narrow(Reduction reduction) {
+        TableScan source = scans.get(reduction.source);
+        TableScan target = scans.get(reduction.target);
+        if (target instanceof ChunkScan held
+                && (source.estimatedRows() > held.estimatedRows() / 2
+                        || (source instanceof ChunkScan other && other.isMostOfTenantOf(held)))) {
+            return;
+        }
+        source.values(reduction.sourceColumn).ifPresent(values -> {
+            var term = new Predicate.Within(reduction.targetColumn, values);
+            scans.set(
+                    reduction.target,
+                    switch (target) {
+                        case SplitScan unfound ->
+                            references.get(reduction.target).narrowed(unfound, term);
+                        case ChunkScan held -> held.narrowed(term);
+                        case FoundScan _ -> target;
+                    });
+        });
+    }
+
     /** Whether values of the two types are equal exactly when their physical forms are. */
-    private static boolean compareAlike(ColumnType left, ColumnType right) {
-        Kind family = family(left.kind());
+    public static boolean compareAlike(ColumnType left, ColumnType right) {
+        ColumnType.Kind family = family(left.kind());
         return family == family(right.kind())
-                && family != Kind.OTHER
+                && family != ColumnType.Kind.OTHER
                 && left.scale() == right.scale()
                 && left.isLong() == right.isLong();
     }
 
-    private static Kind family(Kind kind) {
+    private static ColumnType.Kind family(ColumnType.Kind kind) {
         return switch (kind) {
-            case SMALLINT, INTEGER -> Kind.BIGINT;
-            case REAL -> Kind.DOUBLE;
-            case VARCHAR -> Kind.TEXT;
-            case JSON -> Kind.OTHER;
+            case SMALLINT, INTEGER -> ColumnType.Kind.BIGINT;
+            case REAL -> ColumnType.Kind.DOUBLE;
+            case VARCHAR -> ColumnType.Kind.TEXT;
+            case JSON -> ColumnType.Kind.OTHER;
             default -> kind;
         };
     }

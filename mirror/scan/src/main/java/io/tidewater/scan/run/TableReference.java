@@ -1,5 +1,6 @@
 package io.tidewater.scan.run;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Part;
@@ -12,6 +13,7 @@ import io.tidewater.scan.view.PendingKeys;
 import io.tidewater.scan.view.TableCache;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
+import io.tidewater.table.filter.TopN;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import java.util.List;
@@ -19,8 +21,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One table of a statement. It makes the table's scan, through an index where one helps. */
-record TableReference(ScanRequest request, TableParts parts, TableCaches caches, Reading reading) {
-    SplitScan open() {
+record TableReference(
+        ScanRequest request, ImmutableIntArray needed, TableParts parts, TableCaches caches, Reading reading) {
+    TableScan open() {
         Predicate filter = SplitPlanner.filterOf(parts.table(), request);
         int[] keys = keyHashes(filter);
         if (keys != null) {
@@ -28,14 +31,31 @@ record TableReference(ScanRequest request, TableParts parts, TableCaches caches,
         }
         Split split = SplitPlanner.plan(parts, request, filter);
         TableView view = caches.view(parts.table());
-        SplitScan scan = indexed(split, view).orElseGet(() -> new SplitScan(split, view, reading, parts.allSkipped()));
-        if (request.topN() == null
-                && parts.version()
-                        .filter(version -> IndexChoice.awaitsIndex(scan.split(), version))
-                        .isPresent()) {
-            scan.startAt(caches.indexDemand().turnOfScan(scan.split().rows()));
+        Optional<ChunkScan> indexed = IndexChoice.read(split, this);
+        if (indexed.isPresent()) {
+            return indexed.get();
+        }
+        var scan = new SplitScan(split, view, reading, parts.allSkipped());
+        if (request.topN() == null) {
+            IndexChoice.takeTurnIfIndexIsAwaited(scan, parts, caches);
         }
         return scan;
+    }
+
+    /** The scan's first rows, if the request has a top-N. */
+    TableScan best(TableScan scan) {
+        if (scan instanceof SplitScan unfound) {
+            unfound.prefetchKeys();
+        }
+        TopN topN = request.topN();
+        if (topN == null || topN.limit() <= 0 || topN.limit() > BestRows.MAX_LIMIT) {
+            return scan;
+        }
+        return switch (scan) {
+            case SplitScan unfound -> unfound.findBest(topN);
+            case ChunkScan held -> held.best(topN, parts.table().column(topN.columnId()));
+            case FoundScan _ -> scan;
+        };
     }
 
     /** Null unless the filter takes only a few values of the first key column. */
@@ -67,20 +87,10 @@ record TableReference(ScanRequest request, TableParts parts, TableCaches caches,
     }
 
     /** The scan with the values that the other side of a join has. */
-    SplitScan narrowed(SplitScan scan, Predicate.Within values) {
-        boolean mayGain = values.values().listed() > 0
-                && values.column().id() != parts.table().schema().keyColumnIds().getFirst()
-                && scan.estimatedRows() > ParquetWriter.ROW_GROUP_ROWS;
-        Optional<SplitScan> indexed = mayGain
-                ? indexed(SplitPlanner.plan(parts, request).narrowed(values), caches.view(parts.table()))
-                : Optional.empty();
-        return indexed.orElseGet(() -> scan.narrowed(values));
-    }
-
-    private Optional<SplitScan> indexed(Split split, TableView view) {
-        return parts.version()
-                .flatMap(version -> IndexChoice.narrow(split, version, request.topN() != null, view, caches))
-                .map(indexed -> new SplitScan(
-                        indexed.split(), view, reading, parts.allSkipped().through(indexed.description())));
+    TableScan narrowed(SplitScan scan, Predicate.Within values) {
+        SplitScan narrowed = scan.narrowed(values);
+        boolean mayGain = values.values().listed() > 0 && scan.estimatedRows() > ParquetWriter.ROW_GROUP_ROWS;
+        Optional<ChunkScan> indexed = mayGain ? IndexChoice.read(narrowed.split(), this) : Optional.empty();
+        return indexed.isPresent() ? indexed.get() : narrowed;
     }
 }

@@ -9,7 +9,8 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.run.SplitRunner;
-import io.tidewater.scan.run.StatementScans;
+import io.tidewater.scan.slice.SliceScans;
+import io.tidewater.scan.slice.TablesAtBatch;
 import io.tidewater.scan.split.PageChoice;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
@@ -24,6 +25,7 @@ import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
+import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
@@ -51,7 +53,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** A version's target tables and the spans that follow them. Making one costs nothing: tables' parts are listed on first use. */
-public final class MirrorSnapshot implements Snapshot {
+public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     private final TableCaches caches;
     private final MirrorState version;
     private final Iterable<Span> spans;
@@ -83,6 +85,7 @@ public final class MirrorSnapshot implements Snapshot {
         this.schemas = schemas;
     }
 
+    @Override
     public long batch() {
         return batch;
     }
@@ -96,6 +99,7 @@ public final class MirrorSnapshot implements Snapshot {
         return Instant.EPOCH.plus(watermark.freshAsOfMicros(), ChronoUnit.MICROS);
     }
 
+    @Override
     public boolean has(int tableId) {
         return schemas.byId().containsKey(tableId);
     }
@@ -176,11 +180,20 @@ public final class MirrorSnapshot implements Snapshot {
 
     @Override
     public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
-        return StatementScans.open(
-                requests.stream().map(this::withinFeed).toList(),
-                request -> readable(request, cancellation),
-                caches,
-                cancellation);
+        List<ScanRequest> retained = new ArrayList<>(requests);
+        retained.replaceAll(this::withinFeed);
+        return SliceScans.open(retained, request -> readable(request, cancellation), this, caches, cancellation);
+    }
+
+    @Override
+    public long plainlyPendingAfter(int tableId) {
+        long after = version.compacted().batch().value();
+        for (Span span : spans) {
+            if (span.steps(tableId).stream().anyMatch(Truncation.class::isInstance)) {
+                after = Math.max(after, span.end().batch().value());
+            }
+        }
+        return after;
     }
 
     @Override
@@ -226,13 +239,19 @@ public final class MirrorSnapshot implements Snapshot {
                 schemas.copying().contains(tableId));
     }
 
+    @Override
     public TableParts parts(int tableId) {
-        return tables.computeIfAbsent(tableId, this::listTable);
+        TableParts known = tables.get(tableId);
+        return known != null ? known : tables.computeIfAbsent(tableId, this::listTable);
     }
 
     /** Frees what is cached of files that this snapshot does not have. */
     public void sweepCaches() {
         caches.sweep(this::has, id -> parts(id).all());
+        caches.indexReader()
+                .sweep(version.tables().values().stream()
+                        .flatMap(table -> table.indexes().values().stream())
+                        .flatMap(index -> index.runs().values().stream()));
     }
 
     private TableParts listTable(int tableId) {

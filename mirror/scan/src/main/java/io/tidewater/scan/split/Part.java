@@ -53,19 +53,6 @@ public sealed interface Part extends Statistics {
 
     record Target(DataFile file, Deletes deletes, long recency) implements Part {}
 
-    /** Live rows of target files, as an index holds them, in a file that one statement has made for itself. */
-    record Gathered(EncodedFile encoded) implements Part {
-        @Override
-        public DataFile file() {
-            return encoded.unplaced();
-        }
-
-        @Override
-        public long recency() {
-            return Long.MAX_VALUE;
-        }
-    }
-
     /**
      * @param step its place among the table's pending segments
      * @param through its batch, or the last of the batches that were compacted into it

@@ -1,5 +1,6 @@
 package io.tidewater.scan.split;
 
+import com.google.common.collect.Lists;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
@@ -9,6 +10,7 @@ import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
 
 /** A {@link Filter} bound to a table's columns. */
 public sealed interface Predicate {
+
     /** Rows that can be read. */
     interface Rows extends Statistics {
         DecodedColumn column(Column column);
@@ -51,7 +54,7 @@ public sealed interface Predicate {
 
     static Predicate of(Filter filter, IntFunction<Column> columns) {
         return switch (filter) {
-            case Filter.And(List<Filter> terms) -> All.of(terms.stream().map(term -> of(term, columns)));
+            case Filter.And(List<Filter> terms) -> All.of(Lists.transform(terms, term -> of(term, columns)));
             case Filter.Or(List<Filter> terms) ->
                 new Any(terms.stream().map(term -> of(term, columns)).toList());
             case Filter.OnColumn condition -> onColumn(condition, columns.apply(condition.columnId()));
@@ -133,10 +136,23 @@ public sealed interface Predicate {
 
     /** A conjunction, with its most selective terms first. */
     record All(List<Predicate> terms) implements Predicate {
+        public static final All TRUE = new All(List.of());
+
         public static All of(Stream<Predicate> terms) {
-            return new All(terms.flatMap(term -> term instanceof All all ? all.terms.stream() : Stream.of(term))
-                    .sorted(Comparator.comparingDouble(Predicate::selectivity))
-                    .toList());
+            return of(terms.toList());
+        }
+
+        static All of(List<Predicate> terms) {
+            List<Predicate> flat = new ArrayList<>(terms.size());
+            for (Predicate term : terms) {
+                if (term instanceof All all) {
+                    flat.addAll(all.terms);
+                } else {
+                    flat.add(term);
+                }
+            }
+            flat.sort(Comparator.comparingDouble(Predicate::selectivity));
+            return new All(flat);
         }
 
         @Override

@@ -6,7 +6,6 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.parquet.DataFile;
-import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.ValueOrder;
@@ -77,11 +76,6 @@ public final class SplitCodec {
                 segment.writeTo(out, out::writeString);
                 LongStream.of(step, through, recency, cutAfter).forEach(out::writeVarLong);
             }
-            case Part.Gathered(EncodedFile file) -> {
-                out.write(3);
-                out.writeSized(file.bytes());
-                file.unplaced().writeWithoutObject(out);
-            }
             case Part.Feed feed -> {
                 out.write(2);
                 feed.step().writeTo(out, out::writeString);
@@ -101,7 +95,6 @@ public final class SplitCodec {
                         in.readVarLong(),
                         in.readVarLong());
             case 2 -> Part.Feed.of(Step.readFrom(in, in::readString)).with(Descent.readFrom(in));
-            case 3 -> new Part.Gathered(new EncodedFile(in.readSized(), DataFile.readFrom(in, "")));
             default -> throw in.damaged("a part has an unknown tag");
         };
     }

@@ -2,6 +2,8 @@ package io.tidewater.scan.split;
 
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.column.Verdict;
+import io.tidewater.table.schema.Column;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Turns a request into the split that answers it, from the files' statistics alone. */
@@ -19,11 +21,16 @@ public final class SplitPlanner {
 
     /** @param filter that of the request */
     public static Split plan(TableParts parts, ScanRequest request, Predicate filter) {
+        return plan(
+                parts, request.columnIds().stream().map(parts.table()::column).toList(), filter);
+    }
+
+    public static Split plan(TableParts parts, List<Column> columns, Predicate filter) {
         TableAt table = parts.table();
         return new Split(
                 table,
                 filter,
-                request.columnIds().stream().map(table::column).toList(),
+                columns,
                 parts
                         .matching(
                                 rows -> filter.verdict(rows) != Verdict.NONE, KeySieve.keyTerm(table.schema(), filter))

@@ -11,6 +11,7 @@ import io.tidewater.table.key.Keys;
 import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.Mask;
 import java.util.List;
@@ -45,6 +46,10 @@ public final class Group implements Predicate.Rows {
 
     KeyRange keys() {
         return cached.layout().keys();
+    }
+
+    public Keys keys(TableSchema table) {
+        return cached.keys(table);
     }
 
     CachedGroup cached() {

@@ -4,6 +4,7 @@ import com.google.common.collect.Collections2;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
 import io.tidewater.scan.split.TableAt;
@@ -15,12 +16,17 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.FeedPage;
+import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Lineage;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +42,7 @@ public final class TableCache {
     /** A table is kept warm for this long after its last query. */
     private static final long IN_USE_NANOS = Duration.ofMinutes(10).toNanos();
 
+    private static final int COVERAGES_KEPT = 8;
     private static final long LOOKUPS_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long FEED_IN_USE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -85,6 +92,10 @@ public final class TableCache {
         }
     }
 
+    /** A coverage, and what it was made from. */
+    private record Covered(PartTree targets, Map<Long, IndexRun> runs, long position, Coverage coverage) {}
+
+    private final Deque<Covered> coverages = new ArrayDeque<>();
     private final Storage storage;
     private final CachedDeletes deletes;
     private final CachedPages pages;
@@ -160,6 +171,25 @@ public final class TableCache {
                             target.lineage().lastPosition().value()))
                     .toList();
         });
+    }
+
+    /** See {@link Coverage#of}. It is worked out once for each version. */
+    @SuppressWarnings("ReferenceEquality") // A version shares with the one before it whatever it leaves alone.
+    public synchronized Coverage coverage(TableParts parts, @Nullable TableIndex index, long position) {
+        Map<Long, IndexRun> runs = index == null ? Map.of() : index.runs();
+        for (Covered known : coverages) {
+            if (known.targets == parts.settled() && known.runs == runs && known.position == position) {
+                return known.coverage;
+            }
+        }
+        if (coverages.size() == COVERAGES_KEPT) {
+            coverages.removeLast();
+        }
+        Map<Long, TargetFile> targetFiles =
+                parts.version().<Map<Long, TargetFile>>map(TableState::files).orElse(Map.of());
+        coverages.addFirst(new Covered(
+                parts.settled(), runs, position, Coverage.of(parts.settled(), targetFiles, runs, position)));
+        return coverages.getFirst().coverage;
     }
 
     private void noteRecent(Collection<Lineage> lineages) {

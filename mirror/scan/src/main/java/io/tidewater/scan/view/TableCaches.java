@@ -1,8 +1,10 @@
 package io.tidewater.scan.view;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.IndexReader;
+import io.tidewater.scan.slice.Slices;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.table.state.DeleteVectors;
@@ -11,6 +13,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** The caches of the tables that queries have used lately. Any other table costs this node nothing but its metadata. */
 public final class TableCaches {
@@ -19,6 +22,7 @@ public final class TableCaches {
     private final DeleteVectors vectors;
     private final IndexReader indexReader;
     private final IndexDemand indexDemand;
+    private final Slices slices;
     private final ConcurrentNavigableMap<Integer, TableCache> tables = new ConcurrentSkipListMap<>();
 
     public TableCaches(Storage storage, DeleteVectors vectors) {
@@ -26,6 +30,7 @@ public final class TableCaches {
         this.vectors = vectors;
         indexReader = new IndexReader(storage);
         indexDemand = new IndexDemand(storage.environment());
+        slices = new Slices(this);
     }
 
     /** Stands for the loading of the logs that these caches belong to, without keeping them alive. */
@@ -43,6 +48,10 @@ public final class TableCaches {
 
     public IndexDemand indexDemand() {
         return indexDemand;
+    }
+
+    public Slices slices() {
+        return slices;
     }
 
     public TableCache of(int tableId) {
@@ -64,7 +73,7 @@ public final class TableCaches {
     public void sweep(IntPredicate exists, IntFunction<List<Part>> current) {
         tables.forEach((id, table) -> {
             if (exists.test(id)) {
-                table.sweep(current.apply(id));
+                table.sweep(Iterables.concat(current.apply(id), slices.partsInUse(id)));
             } else if (table.isInUse()) {
                 table.sweep(List.of());
             } else {
@@ -75,6 +84,8 @@ public final class TableCaches {
     }
 
     public void release() {
+        slices.release();
+        indexReader.sweep(Stream.empty());
         tables.values().forEach(TableCache::release);
     }
 }

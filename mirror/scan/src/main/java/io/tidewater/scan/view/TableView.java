@@ -2,7 +2,6 @@ package io.tidewater.scan.view;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.FileBytes;
 import io.tidewater.scan.column.Selection;
@@ -29,10 +28,9 @@ import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +60,6 @@ public final class TableView {
     private final List<Part.Pending> rewrites;
     private final Usage usage;
     private final TableCache cache;
-    private final Map<Part.Gathered, CachedFile> gathered = new ConcurrentHashMap<>(0);
 
     TableView(TableAt table, TableCache cache, Usage usage) {
         this(table, table.rewrites(), false, cache, usage);
@@ -98,12 +95,6 @@ public final class TableView {
     }
 
     public CachedFile file(Part part) {
-        if (part instanceof Part.Gathered rows) {
-            // With a cache of its own, it ends with the statement.
-            return gathered.computeIfAbsent(
-                    rows,
-                    _ -> CachedFile.inMemory(rows.encoded(), new BoundedCache(Long.MAX_VALUE, cache.environment())));
-        }
         return cache.file(part, schema);
     }
 
@@ -227,6 +218,26 @@ public final class TableView {
     /** Those of a file's deletes that are kept outside the log. May read the store. */
     public Mask storedDeletes(Part.Target target) {
         return cache.deletes().stored(target);
+    }
+
+    public void readIndexAhead(Part part) {
+        file(part).readIndexAhead();
+    }
+
+    /** The keys of the pending segments that may replace rows of target files with these keys, which are sorted. May read the store. */
+    public List<Keys> rewritesOf(Supplier<Keys> rows) {
+        if (rewrites.isEmpty()) {
+            return List.of();
+        }
+        Keys keys = rows.get();
+        List<CachedGroup> meeting = new ArrayList<>();
+        forEachRewrite(-1, KeyRange.of(keys), appliedBatch, later -> {
+            if (keys.anyIn(later.layout().keys())) {
+                later.readKeysAhead(schema);
+                meeting.add(later);
+            }
+        });
+        return meeting.stream().map(group -> group.keys(schema)).toList();
     }
 
     public void readDeletesAhead(Part part) {
@@ -360,7 +371,7 @@ public final class TableView {
             case Part.Target target ->
                 cache.deletes().bits(target, group.passingDeletes(), layout.firstRow(), layout.endRow());
             case Part.Pending part when part.segment().deadRows() > 0 -> hiddenByOwnSegment(group);
-            case Part.Pending _, Part.Feed _, Part.Gathered _ -> null;
+            case Part.Pending _, Part.Feed _ -> null;
         };
     }
 
@@ -395,7 +406,10 @@ public final class TableView {
 
     /** Visits the row groups, in segments of batches beyond {@code after}, whose keys can replace the part's rows in a range. */
     private void forEachRewrite(Part part, KeyRange range, long after, Consumer<CachedGroup> visitor) {
-        int ownStep = part instanceof Part.Pending pending ? pending.step() : -1;
+        forEachRewrite(part instanceof Part.Pending pending ? pending.step() : -1, range, after, visitor);
+    }
+
+    private void forEachRewrite(int ownStep, KeyRange range, long after, Consumer<CachedGroup> visitor) {
         for (int i = rewrites.size() - 1; i >= 0; i--) {
             Part.Pending later = rewrites.get(i);
             if (later.step() <= ownStep || later.through() <= after) {

@@ -1,0 +1,52 @@
+package io.tidewater.scan.index;
+
+import io.tidewater.scan.split.Part;
+import io.tidewater.scan.split.PartTree;
+import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.TargetFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Divides a table's target files between the runs of an index and a plain scan, so that each is read exactly once.
+ *
+ * @param runs those that cover any of the files
+ * @param covered by file id
+ */
+public record Coverage(List<IndexRun> runs, Map<Long, Part.Target> covered, long coveredRows, PartTree uncovered) {
+    /** Leaves out the files that hold only changes from after the position. */
+    public static Coverage of(PartTree targets, Map<Long, TargetFile> files, Map<Long, IndexRun> runs, long position) {
+        Map<Part.Identity, Part.Target> left = new LinkedHashMap<>();
+        targets.matching(_ -> true).forEach(part -> left.put(part.identity(), (Part.Target) part));
+        for (TargetFile file : files.values()) {
+            if (file.lineage().firstPosition().value() > position) {
+                left.remove(identityOf(file));
+            }
+        }
+        List<IndexRun> used = new ArrayList<>();
+        Map<Long, Part.Target> covered = new HashMap<>();
+        long coveredRows = 0;
+        for (IndexRun run : runs.values()) {
+            int before = covered.size();
+            for (long id : run.fileIds()) {
+                TargetFile file = files.get(id);
+                Part.Target target = file == null ? null : left.remove(identityOf(file));
+                if (target != null) {
+                    covered.put(id, target);
+                    coveredRows += target.rows();
+                }
+            }
+            if (covered.size() > before) {
+                used.add(run);
+            }
+        }
+        return new Coverage(used, covered, coveredRows, targets.next(List.copyOf(left.values())));
+    }
+
+    private static Part.Identity identityOf(TargetFile file) {
+        return new Part.Target(file.file(), file.deletes(), 0).identity();
+    }
+}

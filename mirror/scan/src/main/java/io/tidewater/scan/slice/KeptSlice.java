@@ -1,0 +1,338 @@
+package io.tidewater.scan.slice;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableIntArray;
+import io.tidewater.base.Work;
+import io.tidewater.scan.cache.BoundedCache;
+import io.tidewater.scan.run.Gathering;
+import io.tidewater.scan.run.Reading;
+import io.tidewater.scan.split.TableParts;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's place in the memory cache for one table: its slice at the last few batches that were read. A child table's place hangs
+ * below its parent's, and goes when that does.
+ *
+ * <p>A large slice is not worth loading for one query, which can read just what it needs. So each refusal doubles the rows that the
+ * next attempt may take, and a tenant is loaded once it has been asked for often enough.
+ */
+final class KeptSlice {
+    private static final int FIRST_ALLOWANCE = 1 << 14;
+    /** A slice takes at most this share of the memory cache. */
+    private static final int CACHE_SHARE = 6;
+    /** The cache keeps slices up to this size against larger ones, which cost less for each byte to load again. */
+    private static final int SMALL_BYTES = 256 << 10;
+
+    private static final int OWN_BYTES = 400;
+    private static final int MOST_VERSIONS = 6;
+    private static final int REFUSED = -1;
+
+    /** @param column the parent's column that the child's refers to */
+    record Parent(KeptSlice slice, Column column) {}
+
+    private final class Weight implements BoundedCache.Weighed {
+        private final long bytes;
+
+        Weight(long bytes) {
+            this.bytes = bytes;
+        }
+
+        @Override
+        public long retainedBytes() {
+            return bytes;
+        }
+
+        @Override
+        public void evicted() {
+            if (slot.peek() == null) {
+                drop();
+            }
+        }
+    }
+
+    private final SearchedColumn searched;
+    private final Value tenant;
+    private final @Nullable Parent parent;
+    private final BoundedCache.Slot<Weight> slot;
+    private final Turn turn = new Turn();
+    /** The newest first. */
+    private volatile List<Slice> versions = List.of();
+
+    private volatile List<KeptSlice> children = List.of();
+    private volatile boolean small = true;
+    private volatile boolean dropped;
+    private volatile long allowance = FIRST_ALLOWANCE;
+    // These two count rounds of upkeep. A lost update only shifts when something is dropped.
+    private int idleRounds;
+    private int roundsSinceOlderRead = 1;
+
+    KeptSlice(SearchedColumn searched, Value tenant, @Nullable Parent parent) {
+        this.searched = searched;
+        this.tenant = tenant;
+        this.parent = parent;
+        slot = searched.table().caches().storage().memory().newSlot(() -> small);
+    }
+
+    SearchedColumn searched() {
+        return searched;
+    }
+
+    @Nullable
+    Parent parent() {
+        return parent;
+    }
+
+    /** Those of its newest version, or -1 if it has none. */
+    long rows() {
+        List<Slice> known = versions;
+        return known.isEmpty() ? -1 : known.getFirst().rows();
+    }
+
+    @Nullable
+    KeptSlice childIfKept(SearchedColumn childColumn, Column column) {
+        for (KeptSlice child : children) {
+            if (child.searched.equals(childColumn)
+                    && requireNonNull(child.parent).column.id() == column.id()) {
+                return child;
+            }
+        }
+        return null;
+    }
+
+    KeptSlice child(SearchedColumn childColumn, Column column) {
+        KeptSlice child = childIfKept(childColumn, column);
+        return child != null ? child : addChild(childColumn, column);
+    }
+
+    private synchronized KeptSlice addChild(SearchedColumn childColumn, Column column) {
+        KeptSlice child = childIfKept(childColumn, column);
+        if (child == null) {
+            child = new KeptSlice(childColumn, tenant, new Parent(this, column));
+            child.dropped = dropped;
+            children = List.copyOf(Lists.asList(child, children.toArray(KeptSlice[]::new)));
+        }
+        return child;
+    }
+
+    private synchronized void removeChild(KeptSlice child) {
+        children = children.stream().filter(other -> !other.equals(child)).toList();
+    }
+
+    /**
+     * Its slice at the tables' batch, or null if the query had better read the files.
+     *
+     * @param above the parent's slice at that batch
+     * @param expectedRows a guess, or zero
+     */
+    @Nullable
+    Slice read(
+            TablesAtBatch tables,
+            ImmutableIntArray needed,
+            @Nullable Slice above,
+            LongSupplier expectedRows,
+            Reading reading) {
+        if (allowance == REFUSED) {
+            return null;
+        }
+        var _ = slot.getIfPresent();
+        if (idleRounds != 0) {
+            idleRounds = 0;
+        }
+        List<Slice> known = versions;
+        if (!known.isEmpty()
+                && tables.batch() <= known.getLast().batch()
+                && tables.batch() < known.getFirst().batch()) {
+            roundsSinceOlderRead = 0;
+        }
+        Slice found = at(tables.batch(), needed);
+        return found != null
+                ? found
+                : inTurn(() -> {
+                    Slice made = advanced(tables, needed, above, reading);
+                    return made != null || allowance == REFUSED
+                            ? made
+                            : loaded(tables, needed, above, expectedRows.getAsLong(), reading);
+                });
+    }
+
+    /**
+     * One round of upkeep, for it and all below it. Whatever stands before the batch is brought forward or dropped.
+     *
+     * @param mostIdleRounds what no query has read for longer is dropped
+     */
+    void keepUp(TablesAtBatch tables, long batch, int mostIdleRounds, Reading reading) {
+        if (++idleRounds > mostIdleRounds || !searched.table().isOf(tables)) {
+            drop();
+            return;
+        }
+        searched.table().noteInUse();
+        List<Slice> known = versions;
+        if (!known.isEmpty() && known.getFirst().batch() < batch && current(tables, reading) == null) {
+            drop();
+            return;
+        }
+        if (roundsSinceOlderRead++ > 0 && versions.size() > 1) {
+            // Reads that began a moment ago still need theirs.
+            var _ = inTurn(() -> {
+                long recent = versions.stream()
+                        .filter(version -> version.batch() > tables.batch() - MOST_VERSIONS)
+                        .count();
+                keep(versions.stream().limit(Math.max(1, recent)).toList());
+                return null;
+            });
+        }
+        for (KeptSlice child : children) {
+            child.keepUp(tables, batch, mostIdleRounds, reading);
+        }
+    }
+
+    void drop() {
+        synchronized (this) {
+            if (dropped) {
+                return;
+            }
+            dropped = true;
+        }
+        if (parent == null) {
+            searched.forget(tenant, this);
+        } else {
+            parent.slice.removeChild(this);
+        }
+        slot.clear();
+        children.forEach(KeptSlice::drop);
+    }
+
+    /** Its newest version, brought to the tables' batch. */
+    private @Nullable Slice current(TablesAtBatch tables, Reading reading) {
+        List<Slice> known = versions;
+        Slice above = parent == null ? null : parent.slice.current(tables, reading);
+        if (known.isEmpty()
+                || (parent != null && (above == null || !above.layout().holds(parent.column.id())))) {
+            return null;
+        }
+        return inTurn(() -> advanced(tables, known.getFirst().layout().ids(), above, reading));
+    }
+
+    private @Nullable Slice inTurn(Supplier<@Nullable Slice> work) {
+        // Once it is kept, the cache counts it in place of the statement.
+        return turn.<@Nullable Slice>take(
+                searched.table().caches().storage().environment(),
+                () -> Work.briefly(() -> Work.ifAffordable(work)).orElse(null));
+    }
+
+    private @Nullable Slice at(long batch, ImmutableIntArray needed) {
+        for (Slice version : versions) {
+            if (version.batch() == batch && version.layout().holdsAll(needed)) {
+                return version;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Slice advanced(
+            TablesAtBatch tables, ImmutableIntArray needed, @Nullable Slice above, Reading reading) {
+        Slice found = at(tables.batch(), needed);
+        if (found != null || versions.isEmpty()) {
+            return found;
+        }
+        SliceMaker maker = maker(tables, reading, Integer.MAX_VALUE);
+        for (Slice earlier : versions) {
+            if (maker.canAdvance(earlier) && earlier.layout().holdsAll(needed)) {
+                // A child keeps the values of parents that have left, until they are most.
+                if (above != null && earlier.values().size() > 2 * above.rows() + Long.SIZE) {
+                    return null;
+                }
+                return add(maker.advance(earlier, above == null ? null : valuesAbove(above, earlier), above));
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Slice loaded(
+            TablesAtBatch tables, ImmutableIntArray needed, @Nullable Slice above, long expectedRows, Reading reading) {
+        TableParts parts = tables.parts(searched.table().schema().id());
+        // A tenant that has most of a table gains little from a slice.
+        long most = Math.max(FIRST_ALLOWANCE, searched.table().rows(parts) / 2);
+        long rows = Math.min(allowance, most);
+        if (slot.peek() == null) {
+            keep(versions);
+        }
+        Slice slice = expectedRows > rows && rows < most
+                ? null
+                : maker(tables, reading, rows)
+                        .load(
+                                searched.layoutFor(parts, needed),
+                                above == null
+                                        ? ColumnVector.repeat(searched.column().type(), tenant, 1)
+                                        : valuesAbove(above, null),
+                                above);
+        allowance =
+                slice != null ? FIRST_ALLOWANCE : rows == most || rows > mostBytes() / Long.BYTES ? REFUSED : 2 * rows;
+        if (slice != null && above == null) {
+            searched.noteLoaded(slice.rows());
+        }
+        return add(slice);
+    }
+
+    private @Nullable ColumnVector valuesAbove(Slice above, @Nullable Slice earlier) {
+        return above.valuesNewTo(earlier, requireNonNull(parent).column);
+    }
+
+    private SliceMaker maker(TablesAtBatch tables, Reading reading, long rows) {
+        return new SliceMaker(searched, tables, reading, new Gathering.Limit(rows, mostBytes()));
+    }
+
+    private long mostBytes() {
+        return searched.table().caches().storage().memory().capacityBytes() / CACHE_SHARE;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A slice that has not changed shares its list.
+    private @Nullable Slice add(@Nullable Slice slice) {
+        if (slice == null) {
+            return null;
+        }
+        List<Slice> known = versions;
+        List<Slice> next = new ArrayList<>(known.size() + 1);
+        boolean unchanged = true;
+        for (Slice old : known) {
+            unchanged &= old.chunks() == slice.chunks() && old.values() == slice.values();
+            if (old.batch() != slice.batch()) {
+                next.add(old);
+            }
+        }
+        if (next.size() == MOST_VERSIONS) {
+            // The oldest may be serving a long transaction.
+            next.remove(roundsSinceOlderRead == 0 ? MOST_VERSIONS - 2 : MOST_VERSIONS - 1);
+        }
+        next.addFirst(slice);
+        next.sort((left, right) -> Long.compare(right.batch(), left.batch()));
+        if (unchanged && !known.isEmpty()) {
+            versions = List.copyOf(next);
+        } else if (Slice.retainedBytes(List.of(slice)) > mostBytes()) {
+            allowance = REFUSED;
+            keep(List.of());
+        } else {
+            keep(List.copyOf(next));
+        }
+        return slice;
+    }
+
+    private void keep(List<Slice> next) {
+        versions = next;
+        long bytes = OWN_BYTES + Slice.retainedBytes(next);
+        small = bytes <= SMALL_BYTES;
+        slot.put(new Weight(bytes));
+        if (dropped) {
+            slot.clear();
+        }
+    }
+}

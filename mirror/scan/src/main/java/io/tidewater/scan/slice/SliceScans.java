@@ -1,0 +1,433 @@
+package io.tidewater.scan.slice;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.ImmutableIntArray;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.run.ChunkScan;
+import io.tidewater.scan.run.Reading;
+import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.run.StatementScans;
+import io.tidewater.scan.split.Predicate;
+import io.tidewater.scan.split.SplitPlanner;
+import io.tidewater.scan.split.TableAt;
+import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.TableCaches;
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.SemiJoin;
+import io.tidewater.table.filter.TopN;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.TableIndex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens one statement's scans, from slices where it can. A request is read from slices if its filter names a few tenants, or if it is
+ * joined to a request that is. The smallest are settled first, so a child is found by its parent unless its own filter is narrower.
+ */
+public final class SliceScans {
+    private static final int MOST_TENANTS = 16;
+    /** A slice of so many rows is filtered as quickly as a better one would be found. */
+    private static final int FEW_ROWS = 1024;
+
+    private static final Set<ColumnType.Kind> TIMES =
+            Sets.immutableEnumSet(ColumnType.Kind.DATE, ColumnType.Kind.TIMESTAMP, ColumnType.Kind.TIMESTAMPTZ);
+
+    /** One request, and what has been decided for it. */
+    private static final class Reference {
+        final ScanRequest request;
+        final TableParts parts;
+        final TableSlices table;
+        final ImmutableIntArray needed;
+        final List<Filter> terms = new ArrayList<>();
+        final List<KeptSlice> places = new ArrayList<>(1);
+        final List<Slice> slices = new ArrayList<>(1);
+        /** The term that names its tenants, and about how many rows they have. */
+        Filter.@Nullable In search;
+
+        long searchRows = Long.MAX_VALUE;
+
+        List<Value> tenants = List.of();
+        boolean settled;
+
+        @Nullable
+        ChunkScan scan;
+
+        Reference(ScanRequest request, TableParts parts, TableSlices table, ImmutableIntArray needed) {
+            this.request = request;
+            this.needed = needed;
+            this.parts = parts;
+            this.table = table;
+        }
+    }
+
+    /** A way to read a request: by its own search, or else as the child of another. */
+    private record Way(Reference reference, @Nullable SemiJoin join, long rows) {}
+
+    private final TablesAtBatch tables;
+    private final TableCaches caches;
+    private final Reading reading;
+    private final @Nullable Reference[] references;
+
+    private SliceScans(TablesAtBatch tables, TableCaches caches, Reading reading, int count) {
+        this.tables = tables;
+        this.caches = caches;
+        this.reading = reading;
+        references = new Reference[count];
+    }
+
+    public static List<Scan> open(
+            List<ScanRequest> requests,
+            Function<ScanRequest, TableParts> partsOf,
+            TablesAtBatch tables,
+            TableCaches caches,
+            Cancellation cancellation) {
+        var reading = new Reading(caches.storage(), cancellation);
+        return reading.run(() -> {
+            cancellation.check();
+            var statement = new SliceScans(tables, caches, reading, requests.size());
+            List<TableParts> parts = new ArrayList<>(requests.size());
+            List<ImmutableIntArray> needed = new ArrayList<>(requests.size());
+            for (int i = 0; i < requests.size(); i++) {
+                parts.add(partsOf.apply(requests.get(i)));
+                needed.add(neededColumns(requests, i));
+                statement.references[i] = statement.describe(requests.get(i), parts.get(i), needed.get(i));
+            }
+            reading.beforeNextWait(statement::fetchAhead);
+            for (Way way; (way = statement.cheapest()) != null; ) {
+                statement.read(way);
+            }
+            return StatementScans.open(requests, parts, needed, statement::scanOf, caches, reading);
+        });
+    }
+
+    private @Nullable ChunkScan scanOf(int index) {
+        Reference reference = references[index];
+        return reference == null ? null : reference.scan;
+    }
+
+    /** Null if the request cannot be read from slices. */
+    private @Nullable Reference describe(ScanRequest request, TableParts parts, ImmutableIntArray needed) {
+        TableSlices table = request.feed() || !parts.table().wholeBatch()
+                ? null
+                : caches.slices().of(parts.table());
+        if (table == null) {
+            return null;
+        }
+        var reference = new Reference(request, parts, table, needed);
+        addTerms(request.filter(), reference.terms);
+
+        for (Filter term : reference.terms) {
+            if (term instanceof Filter.In in
+                    && !in.values().isEmpty()
+                    && in.values().size() <= MOST_TENANTS) {
+                SearchedColumn column = table.by(in.columnId());
+                long rows = column == null ? Long.MAX_VALUE : expectedRows(column, in.values(), parts);
+                if (rows < reference.searchRows) {
+                    reference.search = in;
+                    reference.searchRows = rows;
+                }
+            }
+        }
+        return reference;
+    }
+
+    private static void addTerms(Filter filter, List<Filter> terms) {
+        if (filter instanceof Filter.And(List<Filter> inner)) {
+            for (Filter term : inner) {
+                addTerms(term, terms);
+            }
+        } else {
+            terms.add(filter);
+        }
+    }
+
+    private static ImmutableIntArray neededColumns(List<ScanRequest> requests, int index) {
+        ScanRequest request = requests.get(index);
+        ImmutableIntArray.Builder needed =
+                ImmutableIntArray.builder(request.columnIds().size() + 8);
+        needed.addAll(request.columnIds());
+        addTested(request.filter(), needed);
+        TopN topN = request.topN();
+        if (topN != null) {
+            needed.add(topN.columnId());
+        }
+        for (int other = 0; other < requests.size(); other++) {
+            for (SemiJoin join : requests.get(other).semiJoins()) {
+                if (other == index) {
+                    needed.add(join.columnId());
+                }
+                if (join.otherScan() == index) {
+                    needed.add(join.otherColumnId());
+                }
+            }
+        }
+        return needed.build();
+    }
+
+    private static void addTested(Filter filter, ImmutableIntArray.Builder ids) {
+        switch (filter) {
+            case Filter.OnColumn condition -> ids.add(condition.columnId());
+            case Filter.And(List<Filter> terms) -> terms.forEach(term -> addTested(term, ids));
+            case Filter.Or(List<Filter> terms) -> terms.forEach(term -> addTested(term, ids));
+        }
+    }
+
+    /** The largest number if the values are not to be read from slices. */
+    private static long expectedRows(SearchedColumn column, List<Value> values, TableParts parts) {
+        long rows = 0;
+        boolean admitted = true;
+        for (Value value : values) {
+            KeptSlice kept = column.ifKept(value);
+            admitted &= kept != null || column.admits(value, parts);
+            long known = kept == null ? -1 : kept.rows();
+            rows += known >= 0 ? known : column.expectedRows(parts);
+        }
+        return admitted ? rows : Long.MAX_VALUE;
+    }
+
+    private @Nullable Way cheapest() {
+        Way cheapest = null;
+        for (Reference reference : references) {
+            Way way = reference == null || reference.settled ? null : bestWay(reference);
+            if (way != null && (cheapest == null || way.rows < cheapest.rows)) {
+                cheapest = way;
+            }
+        }
+        if (cheapest == null) {
+            noteOtherSearches();
+        }
+        return cheapest;
+    }
+
+    private @Nullable Way bestWay(Reference reference) {
+        Way own = reference.search == null ? null : new Way(reference, null, reference.searchRows);
+        if (reference.searchRows <= FEW_ROWS || reference.request.topN() != null) {
+            return own;
+        }
+        Way best = null;
+        for (SemiJoin join : reference.request.semiJoins()) {
+            Reference parent = references[join.otherScan()];
+            if (parent != null && parent.scan != null) {
+                if (reference.search != null && reference.search.values().equals(parent.tenants)) {
+                    return own;
+                }
+                long rows = rowsAsChild(reference, join, parent);
+                if (rows < reference.searchRows / 4 && (best == null || rows < best.rows)) {
+                    best = new Way(reference, join, rows);
+                }
+            }
+        }
+        return best != null ? best : own;
+    }
+
+    /** The largest number if it cannot be one. A slice that is kept counts for less, so that the same rows are not loaded under another parent. */
+    private static long rowsAsChild(Reference child, SemiJoin join, Reference parent) {
+        SearchedColumn column = child.table.by(join.columnId());
+        Column parentColumn = parent.parts.table().column(join.otherColumnId());
+        if (column == null || !StatementScans.compareAlike(column.column().type(), parentColumn.type())) {
+            return Long.MAX_VALUE;
+        }
+        for (Filter term : child.terms) {
+            if (term instanceof Filter.In in && in.columnId() == join.columnId()) {
+                return Long.MAX_VALUE;
+            }
+        }
+        long rows = 0;
+        for (int i = 0; i < parent.places.size(); i++) {
+            KeptSlice kept = parent.places.get(i).childIfKept(column, parentColumn);
+            long known = kept == null ? -1 : kept.rows();
+            rows += known >= 0 ? known / 4 : 1 + expectedChildren(child, parent, parent.slices.get(i));
+        }
+        return rows;
+    }
+
+    private static long expectedChildren(Reference child, Reference parent, Slice above) {
+        return (long)
+                ((double) above.rows() * child.table.rows(child.parts) / Math.max(1, parent.table.rows(parent.parts)));
+    }
+
+    private void read(Way way) {
+        Reference reference = way.reference;
+        reference.table.noteInUse();
+
+        try {
+            if (way.join == null) {
+                readTenants(reference, requireNonNull(reference.search));
+            } else {
+                readChildren(reference, way.join, requireNonNull(references[way.join.otherScan()]));
+            }
+        } catch (MissingFileException | CorruptDataException _) {
+            // The overlay may name a segment that this snapshot does not. If it is one of its own, the plain scan will
+            // say so.
+            reference.table.overlay().clear();
+        }
+        reference.settled = true;
+    }
+
+    private void readTenants(Reference reference, Filter.In search) {
+        SearchedColumn column = requireNonNull(reference.table.by(search.columnId()));
+        noteSearch(reference, column);
+        reference.tenants = search.values();
+        for (Value tenant : search.values().size() == 1 ? search.values() : ImmutableSet.copyOf(search.values())) {
+            KeptSlice place = column.of(tenant);
+            add(reference, place, place.read(tables, reference.needed, null, () -> 0, reading));
+        }
+        if (reference.slices.size() == reference.places.size()) {
+            reference.terms.removeIf(search::equals);
+            reference.scan = scanOf(reference, column);
+        }
+    }
+
+    private void readChildren(Reference reference, SemiJoin join, Reference parent) {
+        SearchedColumn column = requireNonNull(reference.table.by(join.columnId()));
+        Column parentColumn = parent.parts.table().column(join.otherColumnId());
+        reference.tenants = parent.tenants;
+        column.noteUsed(reference.needed);
+        for (int i = 0; i < parent.places.size(); i++) {
+            KeptSlice place = parent.places.get(i).child(column, parentColumn);
+            column.noteSearchUnder(requireNonNull(place.parent()));
+            Slice above = parent.slices.get(i);
+            add(
+                    reference,
+                    place,
+                    place.read(
+                            tables,
+                            reference.needed,
+                            above,
+                            () -> expectedChildren(reference, parent, above),
+                            reading));
+        }
+        if (reference.slices.size() == reference.places.size()) {
+            reference.scan = scanOf(reference, column);
+        }
+    }
+
+    private static void add(Reference reference, KeptSlice place, @Nullable Slice slice) {
+        reference.places.add(place);
+        if (slice != null) {
+            reference.slices.add(slice);
+        }
+    }
+
+    private ChunkScan scanOf(Reference reference, SearchedColumn column) {
+        TableAt table = reference.parts.table();
+        List<Column> output = new ArrayList<>(reference.request.columnIds().size());
+        for (int id : reference.request.columnIds()) {
+            output.add(table.column(id));
+        }
+        Slice first = reference.slices.getFirst();
+        return ChunkScan.of(
+                Slice.union(reference.slices, column.column()),
+                reference.terms.isEmpty()
+                        ? Predicate.All.TRUE
+                        : Predicate.of(new Filter.And(reference.terms), table::column),
+                output,
+                new ChunkScan.Source(
+                        reference.tenants,
+                        () -> reference
+                                .parts
+                                .allSkipped()
+                                .through(first.origin()
+                                        .map(index -> index + ", kept as a slice")
+                                        .orElse("slice by " + column.column().name()))),
+                reading.cancellation());
+    }
+
+    /** Searches that no slice has served may still be worth an index, unless they are by key. */
+    private void noteOtherSearches() {
+        for (Reference reference : references) {
+            if (reference == null || reference.settled) {
+                continue;
+            }
+            int keyId = reference.table.schema().keyColumnIds().getFirst();
+            List<SearchedColumn> columns = new ArrayList<>(0);
+            for (Filter term : reference.terms) {
+                if (term instanceof Filter.In in && in.values().size() <= MOST_TENANTS) {
+                    reference.table.noteInUse();
+                    if (in.columnId() == keyId) {
+                        columns.clear();
+                        break;
+                    }
+                    Optional.ofNullable(reference.table.by(in.columnId())).ifPresent(columns::add);
+                }
+            }
+            for (SearchedColumn column : columns) {
+
+                noteSearch(reference, column);
+            }
+        }
+    }
+
+    private static void noteSearch(Reference reference, SearchedColumn column) {
+        column.noteSearch();
+        column.noteUsed(reference.needed);
+        for (Filter term : reference.terms) {
+            if (term instanceof Filter.Range range
+                    && TIMES.contains(reference
+                            .parts
+                            .table()
+                            .column(range.columnId())
+                            .type()
+                            .kind())) {
+                column.noteWindow(range.columnId());
+            }
+        }
+    }
+
+    /** Starts to fetch the tenant's pages of every table that is still to be read, so that the statement waits for them together. */
+    private void fetchAhead() {
+        for (Reference reference : references) {
+            if (reference == null || reference.settled) {
+                continue;
+            }
+            if (reference.search != null) {
+                fetchAhead(reference, reference.search.columnId(), reference.search.values(), false);
+            } else {
+                for (SemiJoin join : reference.request.semiJoins()) {
+                    fetchAhead(reference, join.columnId(), tenantsAbove(join, references.length), true);
+                }
+                new SplitRunner(caches).prefetchKeys(SplitPlanner.plan(reference.parts, reference.request));
+            }
+        }
+    }
+
+    private List<Value> tenantsAbove(SemiJoin join, int depth) {
+        Reference parent = references[join.otherScan()];
+        if (parent != null && parent.search != null) {
+            return parent.search.values();
+        }
+        return parent == null || depth == 0 || parent.request.semiJoins().isEmpty()
+                ? List.of()
+                : tenantsAbove(parent.request.semiJoins().getFirst(), depth - 1);
+    }
+
+    private void fetchAhead(Reference reference, int columnId, List<Value> tenants, boolean asChild) {
+        SearchedColumn column = reference.table.by(columnId);
+        TableIndex index = column == null ? null : column.index(reference.parts, reference.needed);
+        if (index != null && index.definition().isChild() == asChild) {
+            TableSchema schema = reference.table.schema();
+            List<IndexRun> runs = caches.of(schema.id())
+                    .coverage(reference.parts, index, reference.table.overlay().afterPosition())
+                    .runs();
+            for (Value tenant : tenants) {
+                caches.storage()
+                        .readAhead(() -> caches.indexReader().fetchTenant(schema, index.definition(), runs, tenant));
+            }
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.tidewater.scan.slice;
+
+import io.tidewater.base.Position;
+import io.tidewater.scan.split.TableParts;
+
+/** All tables at the end of one batch. */
+public interface TablesAtBatch {
+    long batch();
+
+    Position position();
+
+    boolean has(int tableId);
+
+    TableParts parts(int tableId);
+
+    /** A batch after which the table's pending segments are each of one batch, and are all that has happened to its rows. */
+    long plainlyPendingAfter(int tableId);
+}
