@@ -2,6 +2,7 @@ package io.tidewater.postgres.slot;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
+import io.tidewater.pgsql.codec.Buffer;
 import io.tidewater.postgres.connection.CopyStream;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -24,6 +25,7 @@ final class LiveStream {
     private final CopyDual copy;
     private final CopyStream in;
     private final LongSupplier confirmed;
+    private final Gathering gathering = new Gathering();
     private long feedbackNanos;
 
     LiveStream(SourceConnection replication, long from, boolean binary, boolean streaming, LongSupplier confirmed)
@@ -88,6 +90,9 @@ final class LiveStream {
             boolean keepalive = message[0] == 'k';
             if (!keepalive) {
                 queue.add(message, PAYLOAD_OFFSET, stalled);
+                if (gathering.pausesAfter(Buffer.longAt(message, PAYLOAD_OFFSET - Long.BYTES), environment.nanoTime() / 1000)) {
+                    environment.sleep(Gathering.PAUSE);
+                }
             }
             if (isOver.getAsBoolean()) {
                 return;
