@@ -180,6 +180,82 @@ class GuardTest extends OnEachVersion {
     }
 
     @Test
+    void writersAskForTheSlotOnlyNearTheBoundAndAreSlowedBeforeTheyAreRefused() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)", "SET track_functions = 'pl'");
+        rig.set("source.max_backlog", "32MB");
+        rig.start();
+        String mirror = awaitHeadroom();
+        rig.stopCapture();
+
+        assertThat(checksAndWaitOfTwoWrites(mirror)).isEqualTo("0|f");
+        growBacklogTo(20 << 20, mirror);
+        assertThat(checksAndWaitOfTwoWrites(mirror)).isEqualTo("2|f");
+        growBacklogTo(27 << 20, mirror);
+        assertThat(checksAndWaitOfTwoWrites(mirror)).isEqualTo("2|t");
+        growBacklogTo(33 << 20, mirror);
+        assertRefused("DELETE FROM t", "source.max_backlog");
+    }
+
+    @Test
+    void aLowerBoundCountsAtOnceWhileCaptureIsDown() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        String mirror = awaitHeadroom();
+        rig.stopCapture();
+        growBacklogTo(8 << 20, mirror);
+        rig.sql("DELETE FROM t");
+
+        rig.set("source.max_backlog", "1MB");
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            LogBound.record(link, rig.config());
+        }
+
+        assertRefused("DELETE FROM t", "source.max_backlog");
+    }
+
+    @Test
+    void theGuardUsesNothingOnTheWritersSearchPath() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        awaitHeadroom();
+        for (String function : List.of(
+                "pg_current_wal_lsn()", "pg_lsn_ge(pg_lsn, pg_lsn)", "textne(text, text)", "current_setting(text)")) {
+            rig.sql("CREATE FUNCTION public.%s RETURNS bool LANGUAGE plpgsql AS 'BEGIN RAISE no_data_found; END'"
+                    .formatted(function));
+        }
+
+        rig.sql(
+                "CREATE DOMAIN public.pg_lsn AS int CHECK (false); CREATE DOMAIN public.text AS int CHECK (false)",
+                "SET search_path = public, pg_catalog; INSERT INTO t VALUES (1); RESET search_path");
+
+        assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1")));
+    }
+
+    /** Returns the mirror's name. */
+    private String awaitHeadroom() {
+        String mirror = SourceDatabase.of(rig.config()).name();
+        Eventually.until(
+                "writers pass unchecked",
+                () -> rig.query("SELECT %s.may_be_near_bound()".formatted(mirror)).contains("f"));
+        return mirror;
+    }
+
+    private String checksAndWaitOfTwoWrites(String mirror) {
+        rig.sql("SELECT pg_stat_force_next_flush()", "BEGIN; DELETE FROM t; DELETE FROM t");
+        List<String> seen = rig.query("""
+                SELECT coalesce(pg_stat_get_xact_function_calls('%s.keep_bound'::regproc), 0),
+                  current_setting('%1$s.slowed', true) IS NOT DISTINCT FROM 'on'""".formatted(mirror));
+        rig.sql("COMMIT");
+        return seen.getFirst();
+    }
+
+    private void growBacklogTo(int bytes, String slot) {
+        rig.sql("""
+                SELECT pg_logical_emit_message(true, 'test', repeat('x', (%d - (pg_current_wal_lsn() - confirmed_flush_lsn))::int))
+                FROM pg_replication_slots WHERE slot_name = '%s'""".formatted(bytes, slot));
+    }
+
+    @Test
     void theBoundIsToldInMinutes() {
         assertThat(new LogBound(true, 0, 0, 32L << 30, false, 256 << 20).whenReached())
                 .isEqualTo("after 32.0 GB more of log: 2.1 minutes at the present 256.0 MB/s");

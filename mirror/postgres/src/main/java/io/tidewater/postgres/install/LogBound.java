@@ -56,7 +56,8 @@ public record LogBound(
         if (Installation.has(link, "log_room")) {
             InstalledSettings wanted = InstalledSettings.of(config);
             link.update(
-                    "SELECT @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('guard', ?::boolean, 'max_backlog', ?::bigint))",
+                    "SELECT @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('guard', ?::boolean, 'max_backlog', ?::bigint))"
+                            + (Installation.has(link, "withdraw_headroom") ? " FROM @mirror@.withdraw_headroom()" : ""),
                     wanted.guard(),
                     wanted.maxBacklog());
         }

@@ -1,4 +1,4 @@
--- Refuses writes while the mirror is too far behind.
+-- Slows writes while the mirror is far behind, and then refuses them.
 -- How much more log may be written until then. No row means that no log is held for this database: it is a copy, or the
 -- slot is lost. Of max_slot_wal_keep_size, half is left for running statements and for what the guard cannot refuse.
 CREATE OR REPLACE FUNCTION @mirror@.log_room () RETURNS TABLE (backlog bigint, by_setting bigint, by_server bigint) LANGUAGE sql STABLE AS $$
@@ -9,24 +9,63 @@ CREATE OR REPLACE FUNCTION @mirror@.log_room () RETURNS TABLE (backlog bigint, b
   WHERE slot_name = '@mirror@' AND datname = current_database() AND wal_status <> 'lost'
 $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.guard () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+-- Writers ask for the slot's state only while this is true. Plans hold its body, so that it costs a comparison or two.
+-- It is read under the application's search path, so it spells out every schema.
+CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound () RETURNS boolean LANGUAGE sql AS 'SELECT true';
+
+-- Whoever changes the bound calls this first.
+CREATE OR REPLACE FUNCTION @mirror@.withdraw_headroom () RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE;
+  CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS 'SELECT true';
+END $$;
+
+-- Lets writers pass unchecked up to a place in the log that is at most half way to the bound, however the slot fares.
+-- That place moves in steps of an eighth of the bound.
+CREATE OR REPLACE FUNCTION @mirror@.grant_headroom () RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  kept text := current_setting('max_slot_wal_keep_size');
+  body text;
+BEGIN
+  LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+  SELECT format('SELECT pg_catalog.pg_lsn_ge(pg_catalog.pg_current_wal_lsn(), %L) OR pg_catalog.textne(pg_catalog.current_setting(%L), %L)',
+    coalesce(min(since - (since - '0/0') % (bound / 8 + 1) + bound / 2), '0/0'), 'max_slot_wal_keep_size', kept) INTO body
+  FROM pg_get_replication_slots(), LATERAL (VALUES (confirmed_flush_lsn, (@mirror@.settings() ->> 'max_backlog')::bigint),
+    (restart_lsn, nullif(pg_size_bytes(kept), -1) / 2)) bounds(since, bound)
+  WHERE slot_name = '@mirror@';
+  IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = '@mirror@.may_be_near_bound'::regproc AND prosrc = body) THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS %L', body);
+  END IF;
+EXCEPTION WHEN lock_not_available THEN
+END $$;
+
+-- Over the last quarter of the bound each transaction waits once, for up to 0.1 s. Past the bound its writes fail.
+CREATE OR REPLACE FUNCTION @mirror@.keep_bound () RETURNS void LANGUAGE plpgsql
 SET
   search_path = pg_catalog,
   pg_temp AS $$
-DECLARE limit_name text;
+DECLARE
+  limit_name text;
+  share_left float8;
 BEGIN
-  -- This runs for every statement that writes, so it first rules out the usual case at half the cost.
-  PERFORM FROM pg_get_replication_slots() WHERE slot_name = '@mirror@' AND (safe_wal_size < pg_current_wal_lsn() - restart_lsn
-    OR confirmed_flush_lsn + (@mirror@.settings() ->> 'max_backlog')::numeric < pg_current_wal_lsn());
-  IF NOT FOUND THEN RETURN NULL; END IF;
-  SELECT CASE WHEN by_setting < 0 THEN 'source.max_backlog' ELSE 'half of max_slot_wal_keep_size' END INTO limit_name
-  FROM @mirror@.log_room() WHERE least(by_setting, by_server) < 0;
-  IF FOUND AND (@mirror@.settings() -> 'guard')::boolean THEN
+  SELECT name, room::float8 / greatest(bound, 1) INTO limit_name, share_left FROM @mirror@.log_room(), LATERAL (VALUES
+    ('source.max_backlog', by_setting, backlog + by_setting),
+    ('half of max_slot_wal_keep_size', by_server, pg_size_bytes(current_setting('max_slot_wal_keep_size')) / 2)) limits(name, room, bound)
+  WHERE (@mirror@.settings() -> 'guard')::boolean ORDER BY 2 LIMIT 1;
+  IF share_left < 0 THEN
     RAISE insufficient_resources USING
       MESSAGE = format('the mirror is more than %s behind, so writes to mirrored tables are refused', limit_name),
       HINT = '`tidewater status` says why, and how to raise or lift the bound.';
+  ELSIF share_left < 0.25 AND current_setting('@mirror@.slowed', true) IS DISTINCT FROM 'on' THEN
+    PERFORM set_config('@mirror@.slowed', 'on', true), pg_sleep(0.1 * (1 - share_left / 0.25));
   END IF;
-  RETURN NULL;
+END $$;
+
+-- This runs for every statement that writes. Setting a search path would nearly double its cost, so it uses none.
+CREATE OR REPLACE FUNCTION @mirror@.guard () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  IF @mirror@.may_be_near_bound() THEN PERFORM @mirror@.keep_bound(); END IF;
+  RETURN NEW;
 END $$;
 
 -- A table has two only for a moment, as while a dump of it is restored, which brings the newer.
