@@ -11,12 +11,14 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.pgsql.codec.DateTimes;
 import io.tidewater.postgres.access.AccessCourier;
 import io.tidewater.postgres.access.AccessRecorder;
+import io.tidewater.postgres.audit.PresentRows;
 import io.tidewater.postgres.audit.SourceAuditor;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.decode.ChangeDecoder;
 import io.tidewater.postgres.decode.LookAhead;
+import io.tidewater.postgres.decode.SourceValues;
 import io.tidewater.postgres.decode.StreamedTransactions;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
@@ -93,6 +95,7 @@ final class LogFollower implements AutoCloseable {
     private final Housekeeper housekeeper;
     private final Copier copier;
     private final StreamWaits waits;
+    private final SourceValues sourceValues;
     private final ChangeDecoder changes;
     private final StreamedTransactions streamed;
     private final SlotReader slot;
@@ -157,7 +160,9 @@ final class LogFollower implements AutoCloseable {
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
         this.auditor = new SourceAuditor(
                 context.config(), database, receipts, catalog, housekeeper, slot.queue(), new Published());
-        var lookAhead = new LookAhead(slot.queue());
+        var lookAhead = new LookAhead(slot.queue(), RowLimit.of(context.config()));
+        this.sourceValues = new SourceValues(environment, new PresentRows(context.config(), database, catalog, receipts),
+            slot.queue(), lookAhead, housekeeper::tick, context.get(Settings.SOURCE_MAX_TABLE_WAIT));
         this.changes = new ChangeDecoder(
                 catalog,
                 ddl,
@@ -166,6 +171,7 @@ final class LogFollower implements AutoCloseable {
                 housekeeper::announce,
                 housekeeper.facts(),
                 lookAhead,
+                sourceValues,
                 RowLimit.of(context.config()),
                 database.messagePrefix(),
                 receipts,
@@ -482,6 +488,7 @@ final class LogFollower implements AutoCloseable {
                 receipts;
                 auditor;
                 streamed;
+                sourceValues;
                 housekeeper) {
             copier.close();
         }

@@ -73,7 +73,7 @@ class BulkChangeTest extends OnEachVersion {
         rig.startCapture();
         rig.awaitCopiedRows(400);
         rig.stopCapture();
-        rig.sql("UPDATE docs SET archived = true WHERE id <= " + held);
+        archiveAndRewrite("id <= " + held);
         long end =
                 Long.parseLong(rig.query("SELECT pg_current_wal_lsn() - '0/0'").getFirst());
         CompletableFuture<Void> keys = rig.holdReadsOfRows();
@@ -86,11 +86,16 @@ class BulkChangeTest extends OnEachVersion {
             keys.complete(null);
         }
         Eventually.until("they are passed on", () -> lookups() > 0);
-        rig.sql("UPDATE docs SET archived = true WHERE id <= 400 AND id > " + held);
+        archiveAndRewrite("id <= 400 AND id > " + held);
         gate.open();
 
         rig.assertMirrored();
         return lookups();
+    }
+
+    /** The source has then lost the values that the first update omits. */
+    private void archiveAndRewrite(String rows) {
+        rig.sql("UPDATE docs SET archived = true WHERE %s; UPDATE docs SET body = upper(body) WHERE %1$s".formatted(rows));
     }
 
     private double lookups() {

@@ -76,7 +76,7 @@ class HeldTableTest {
             t     | ALTER TABLE t ATTACH PARTITION t3 DEFAULT | DELETE FROM t WHERE id = 30; UPDATE t SET n = 1; DROP TABLE t2
             log   | DROP TABLE log0 | INSERT INTO log VALUES (1), (1); DELETE FROM log WHERE n = 11; UPDATE log SET n = 2 WHERE n = 1
             moods | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue' | UPDATE moods SET m = 'glad' WHERE id = 1; DELETE FROM moods WHERE id = 3
-            docs  | UPDATE docs SET n = 1 WHERE id = 1 | UPDATE docs SET body = body || 'x' WHERE id = 2; UPDATE docs SET id = -id
+            docs  | UPDATE docs SET n = 1 WHERE id IN (1, 9); DELETE FROM docs WHERE id = 9 | UPDATE docs SET body = body || 'x' WHERE id = 2; UPDATE docs SET id = -id
             """)
     void otherTablesGoOnAndTheHeldOneFollowsWithoutACopy(String table, String slow, String meanwhile) {
         int id = hold(table, slow);

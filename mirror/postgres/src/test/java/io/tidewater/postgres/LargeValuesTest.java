@@ -2,19 +2,25 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import io.tidewater.base.Environment;
+import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates that leave out large values, of tables that keep their replica identity. {@code -Dtidewater.seeds=N} tries more histories. */
 @Slow
@@ -75,6 +81,61 @@ class LargeValuesTest extends OnEachVersion {
         FeedReplay.assertLeadsToTable(mirror, mirror.tables().getFirst());
         assertThat(rig.report().gauge("large_value_lookups_total").orElseThrow())
                 .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE docs SET n = n + 1 WHERE id < 30",
+                "BEGIN; SAVEPOINT s; UPDATE docs SET n = n + 1 WHERE id < 9; COMMIT",
+                "UPDATE docs SET a = large(), id = -id WHERE id = 1; UPDATE docs SET n = 1 WHERE id < 3"
+            })
+    void theMirrorIsNotReadForValuesThatTheSourceStillHas(String update) {
+        rig.sql(DOCS);
+        rig.start();
+        rig.settled();
+        CompletableFuture<Void> reads = rig.holdReadsOfRows();
+        try {
+            rig.sql(update, update);
+            long end = rig.endOfLog();
+            Eventually.until(
+                    "the updates are published",
+                    () -> Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow()).commit() > end);
+        } finally {
+            reads.complete(null);
+        }
+
+        rig.assertMirrored();
+        assertThat(rig.report().gauge("large_value_lookups_total").orElseThrow()).isZero();
+    }
+
+    /** A later change would hide a wrong value in the table, so each version of a row carries the start of its own. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noUpdateGetsTheValuesOfALaterOne(long seed) throws IOException {
+        var random = new Random(seed * 37 + version);
+        rig.sql(DOCS, """
+                CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.pad := left(NEW.a, 32) || coalesce(left(NEW.b, 32), ''null''); RETURN NEW; END';
+                CREATE TRIGGER sign BEFORE INSERT OR UPDATE ON docs FOR EACH ROW EXECUTE FUNCTION sign(); UPDATE docs SET n = 0""");
+        rig.start();
+        rig.settled();
+        List<Long> places = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            rig.stopCapture(); // So that the source is far ahead, and no row is noted.
+            for (int i = 0; i < 40; i++) {
+                change(random);
+                places.add(rig.endOfLog());
+            }
+            rig.startCapture();
+            rig.assertMirrored();
+        }
+
+        for (long place : places) {
+            Snapshot then = rig.at(place);
+            assertThat(MirrorRig.rows(then, then.tables().getFirst()))
+                    .map(row -> Splitter.on('|').trimResults().splitToList(row))
+                    .allMatch(row -> row.get(4).equals(row.get(2).substring(0, 32) + Ascii.truncate(row.get(3), 32, "")));
+        }
     }
 
     private void change(Random random) {

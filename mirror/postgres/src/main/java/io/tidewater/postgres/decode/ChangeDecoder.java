@@ -3,6 +3,7 @@ package io.tidewater.postgres.decode;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.capture.table.PartialUpdate;
+import io.tidewater.capture.table.RowParts;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.facts.FactWriter;
 import io.tidewater.postgres.install.Receipts;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,6 +46,7 @@ public final class ChangeDecoder {
     private final LongConsumer announce;
     private final FactWriter facts;
     private final LookAhead lookAhead;
+    private final SourceValues sourceValues;
     private final String noticePrefix;
     private final Receipts receipts;
     private final StreamWaits waits;
@@ -52,7 +55,6 @@ public final class ChangeDecoder {
     private final Map<Long, RelationLayout> relations = new HashMap<>();
     private final Map<Long, RowEvents> decoders = new HashMap<>();
     private final RowEvents.Scratch scratch;
-    private final RowEvents.Scratch aheadScratch;
     private final RowLimit limit;
     private final Router router = new Router();
     private long catalogRevision = -1;
@@ -81,6 +83,7 @@ public final class ChangeDecoder {
             LongConsumer announce,
             FactWriter facts,
             LookAhead lookAhead,
+            SourceValues sourceValues,
             RowLimit limit,
             String noticePrefix,
             Receipts receipts,
@@ -91,7 +94,7 @@ public final class ChangeDecoder {
         this.receipts = receipts;
         this.lookAhead = lookAhead;
         this.limit = limit;
-        this.aheadScratch = new RowEvents.Scratch(limit);
+        this.sourceValues = sourceValues;
         this.scratch = new RowEvents.Scratch(limit);
         this.catalog = catalog;
         this.mirrorWriter = mirrorWriter;
@@ -105,6 +108,9 @@ public final class ChangeDecoder {
 
     /** Takes the changes of a table to where they belong. One that cannot wait for its rows holds the table, and goes there. */
     private final class Router implements RowEvents.Changes {
+        private long leaf;
+        private byte[] message = {};
+
         @Override
         public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
             if (!isDiverted && operation == Operation.DELETE && !mayDelete(table)) {
@@ -124,6 +130,15 @@ public final class ChangeDecoder {
                             Refill.since(table.schema().columns().get(index)).isPresent())) {
                 return misfit("an update left out a large value of a column that is being read again");
             }
+            Optional<byte[]> whole = !isDiverted && mirrorWriter.omittedValues().knows(table, update)
+                    ? Optional.empty()
+                    : sourceValues.complete(table, new SourceValues.Logged(transaction, leaf, message, update), relations);
+            if (whole.isPresent()) {
+                boolean moves = update.changesKey(table.schema());
+                return whole.get().length <= limit.bytes()
+                        && (!moves || pass(table, Operation.DELETE, update.formerKey()))
+                        && pass(table, moves ? Operation.INSERT : Operation.UPDATE, whole.get());
+            }
             if (!mayComplete(table, update)) {
                 return false;
             }
@@ -134,6 +149,12 @@ public final class ChangeDecoder {
                             : mirrorWriter.update(table, update, () -> upcomingKeys(table), limit));
             return fits || misfit("an update left out a large value that the mirror lacks, or makes its row too large");
         }
+
+        private boolean pass(MirroredTable table, Operation operation, byte[] row) {
+            RowWriter writer = scratch.row.begin(table.schema().columns().size());
+            RowParts.values(table.schema(), row, 0).forEach(writer::add);
+            return accept(table, operation, writer);
+        }
     }
 
     /** @param published whether the mirror has this transaction, so that only a resumed copy still needs it */
@@ -141,6 +162,7 @@ public final class ChangeDecoder {
         transaction = id;
         startOfCommit = commitStart;
         alreadyPublished = published;
+        sourceValues.begin(commitStart);
     }
 
     public void take(char type, Message message) {
@@ -253,6 +275,8 @@ public final class ChangeDecoder {
         }
         try {
             RowEvents events = decoderOf(leaf, table);
+            router.leaf = leaf;
+            router.message = message.array();
             misfit = events == null ? "its columns in the log are not those of its description" : MISFIT;
             if (events == null || !events.decode(type, message, router)) {
                 announce.accept(table.source().oid());
@@ -344,7 +368,7 @@ public final class ChangeDecoder {
     }
 
     private List<byte[]> upcomingKeys(MirroredTable table) {
-        return lookAhead.formerKeys(table, relations, aheadScratch);
+        return lookAhead.formerKeys(table, relations, sourceValues::serves);
     }
 
     private @Nullable RowEvents decoderOf(Long leaf, MirroredTable table) {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.postgresql.copy.CopyOut;
 
 /** Reads rows of one table with a binary {@code COPY}, in the mirror's form. Not thread-safe. */
@@ -54,6 +55,17 @@ public final class SourceTableReader {
     /** Passes on the rows that meet the condition, each valid during the call. A row id is left at zero. */
     public void read(OwnerSession.Visit visit, String condition, Consumer<RowWriter> consumer) {
         forEachTuple(visit, outputs, condition, (message, start) -> consumer.accept(decode(message, start)));
+    }
+
+    /** The same, each with the low half of the id of the transaction or subtransaction that wrote it. */
+    public void readWithWriters(OwnerSession.Visit visit, String condition, ObjIntConsumer<RowWriter> consumer) {
+        var writer = new OwnerSession.Output("xmin::text::bigint", PgType.INT8);
+        forEachTuple(
+                visit,
+                Stream.concat(outputs.stream(), Stream.of(writer)).toList(),
+                condition,
+                (message, start) ->
+                        consumer.accept(decode(message, start), Buffer.intAt(message, message.length - Integer.BYTES)));
     }
 
     /** Has PostgreSQL measure the rows, so that one that is too large is never fetched. */
