@@ -161,8 +161,13 @@ final class LogFollower implements AutoCloseable {
         this.auditor = new SourceAuditor(
                 context.config(), database, receipts, catalog, housekeeper, slot.queue(), new Published());
         var lookAhead = new LookAhead(slot.queue(), RowLimit.of(context.config()));
-        this.sourceValues = new SourceValues(environment, new PresentRows(context.config(), database, catalog, receipts),
-            slot.queue(), lookAhead, housekeeper::tick, context.get(Settings.SOURCE_MAX_TABLE_WAIT));
+        this.sourceValues = new SourceValues(
+                environment,
+                new PresentRows(context.config(), database, catalog, receipts),
+                slot.queue(),
+                lookAhead,
+                housekeeper::tick,
+                context.get(Settings.SOURCE_MAX_TABLE_WAIT));
         this.changes = new ChangeDecoder(
                 catalog,
                 ddl,

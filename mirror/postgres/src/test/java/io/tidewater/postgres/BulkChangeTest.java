@@ -95,7 +95,8 @@ class BulkChangeTest extends OnEachVersion {
 
     /** The source has then lost the values that the first update omits. */
     private void archiveAndRewrite(String rows) {
-        rig.sql("UPDATE docs SET archived = true WHERE %s; UPDATE docs SET body = upper(body) WHERE %1$s".formatted(rows));
+        rig.sql("UPDATE docs SET archived = true WHERE %s; UPDATE docs SET body = upper(body) WHERE %1$s"
+                .formatted(rows));
     }
 
     private double lookups() {

@@ -236,7 +236,8 @@ class GuardTest extends OnEachVersion {
         String mirror = SourceDatabase.of(rig.config()).name();
         Eventually.until(
                 "writers pass unchecked",
-                () -> rig.query("SELECT %s.may_be_near_bound()".formatted(mirror)).contains("f"));
+                () -> rig.query("SELECT %s.may_be_near_bound()".formatted(mirror))
+                        .contains("f"));
         return mirror;
     }
 

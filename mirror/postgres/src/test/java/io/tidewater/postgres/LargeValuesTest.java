@@ -100,13 +100,17 @@ class LargeValuesTest extends OnEachVersion {
             long end = rig.endOfLog();
             Eventually.until(
                     "the updates are published",
-                    () -> Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow()).commit() > end);
+                    () -> Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store)
+                                            .orElseThrow())
+                                    .commit()
+                            > end);
         } finally {
             reads.complete(null);
         }
 
         rig.assertMirrored();
-        assertThat(rig.report().gauge("large_value_lookups_total").orElseThrow()).isZero();
+        assertThat(rig.report().gauge("large_value_lookups_total").orElseThrow())
+                .isZero();
     }
 
     /** A later change would hide a wrong value in the table, so each version of a row carries the start of its own. */
@@ -134,7 +138,8 @@ class LargeValuesTest extends OnEachVersion {
             Snapshot then = rig.at(place);
             assertThat(MirrorRig.rows(then, then.tables().getFirst()))
                     .map(row -> Splitter.on('|').trimResults().splitToList(row))
-                    .allMatch(row -> row.get(4).equals(row.get(2).substring(0, 32) + Ascii.truncate(row.get(3), 32, "")));
+                    .allMatch(
+                            row -> row.get(4).equals(row.get(2).substring(0, 32) + Ascii.truncate(row.get(3), 32, "")));
         }
     }
 

@@ -81,7 +81,8 @@ public final class PresentRows implements AutoCloseable {
                 table,
                 schema.keyColumnIds().stream().map(schema::indexOf).toList(),
                 keys.stream()
-                        .map(key -> new ComparedRow(key.stream().map(Optional::of).toList()))
+                        .map(key ->
+                                new ComparedRow(key.stream().map(Optional::of).toList()))
                         .toList());
         return session().visit(leaf, Optional.empty(), LOCK_PATIENCE, visit -> {
             SourceTableReader.requireFit(visit, table.source(), leaf, condition, limit);

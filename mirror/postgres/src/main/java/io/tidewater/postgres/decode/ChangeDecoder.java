@@ -132,7 +132,8 @@ public final class ChangeDecoder {
             }
             Optional<byte[]> whole = !isDiverted && mirrorWriter.omittedValues().knows(table, update)
                     ? Optional.empty()
-                    : sourceValues.complete(table, new SourceValues.Logged(transaction, leaf, message, update), relations);
+                    : sourceValues.complete(
+                            table, new SourceValues.Logged(transaction, leaf, message, update), relations);
             if (whole.isPresent()) {
                 boolean moves = update.changesKey(table.schema());
                 return whole.get().length <= limit.bytes()

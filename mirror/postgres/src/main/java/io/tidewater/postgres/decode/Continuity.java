@@ -85,7 +85,9 @@ final class Continuity implements LookAhead.Visitor {
         }
         PresentRows.Row present = found.rows().get(key);
         if (present != null) {
-            waiting.computeIfAbsent(key, _ -> new HashMap<>()).computeIfAbsent(update.omitted(), _ -> new ArrayList<>()).add(message);
+            waiting.computeIfAbsent(key, _ -> new HashMap<>())
+                    .computeIfAbsent(update.omitted(), _ -> new ArrayList<>())
+                    .add(message);
             if (present.writer() == transaction) {
                 lastWritten.add(key);
             }
@@ -111,7 +113,8 @@ final class Continuity implements LookAhead.Visitor {
     }
 
     private void decide(List<Value> key, Predicate<BitSet> byOmitted, Optional<byte[]> verdict) {
-        Map<BitSet, List<byte[]>> updates = Maps.filterKeys(waiting.getOrDefault(key, new HashMap<>()), byOmitted::test);
+        Map<BitSet, List<byte[]>> updates =
+                Maps.filterKeys(waiting.getOrDefault(key, new HashMap<>()), byOmitted::test);
         updates.values().forEach(messages -> messages.forEach(it -> verdicts.put(it, verdict)));
         updates.clear();
     }

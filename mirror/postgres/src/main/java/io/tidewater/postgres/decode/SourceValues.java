@@ -87,7 +87,9 @@ public final class SourceValues implements AutoCloseable {
     /** Whether it has the values of this coming update. */
     boolean serves(Message message) {
         return readings.values().stream()
-                .anyMatch(it -> it.verdicts().getOrDefault(message.array(), Optional.empty()).isPresent());
+                .anyMatch(it -> it.verdicts()
+                        .getOrDefault(message.array(), Optional.empty())
+                        .isPresent());
     }
 
     /** The whole new row, or nothing if only the mirror can tell. */
@@ -127,7 +129,9 @@ public final class SourceValues implements AutoCloseable {
             turns.put(logged.leaf(), new Turn(dueNanos, MAX_KEYS));
             return new Reading(table.schema(), wanted.refusals, 0, queue.lastCommit());
         }
-        long bytes = found.get().rows().values().stream().mapToLong(row -> row.bytes().length).sum();
+        long bytes = found.get().rows().values().stream()
+                .mapToLong(row -> row.bytes().length)
+                .sum();
         turns.put(
                 logged.leaf(),
                 new Turn(dueNanos, Math.clamp(wanted.keys.size() * BYTES_PER_READ / (bytes + 1), 1, MAX_KEYS)));

@@ -90,7 +90,8 @@ final class LiveStream {
             boolean keepalive = message[0] == 'k';
             if (!keepalive) {
                 queue.add(message, PAYLOAD_OFFSET, stalled);
-                if (gathering.pausesAfter(Buffer.longAt(message, PAYLOAD_OFFSET - Long.BYTES), environment.nanoTime() / 1000)) {
+                if (gathering.pausesAfter(
+                        Buffer.longAt(message, PAYLOAD_OFFSET - Long.BYTES), environment.nanoTime() / 1000)) {
                     environment.sleep(Gathering.PAUSE);
                 }
             }
