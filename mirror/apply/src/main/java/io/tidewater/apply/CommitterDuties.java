@@ -137,6 +137,7 @@ final class CommitterDuties {
                 yield requestsPause;
             }
             case BUILD_INDEXES -> pauseAfter(indexes::coverFiles);
+            case BUILD_LARGE_INDEXES -> pauseAfter(indexes::coverLargeFiles);
             case MERGE_INDEXES -> pauseAfter(indexes::mergeRuns);
             case MERGE_LARGE_INDEXES -> indexes.mergeLargeRuns() > 0 ? Duration.ZERO : requestsPause;
             case CHECKPOINT -> checkpointer.step();

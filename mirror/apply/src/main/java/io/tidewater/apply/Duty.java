@@ -12,6 +12,8 @@ public enum Duty {
     INDEX_KEYS("index keys"),
     CHOOSE_INDEXES("read requests for indexes"),
     BUILD_INDEXES("build indexes"),
+    /** Apart, so that the first build of one index leaves no other without runs for its newest files. */
+    BUILD_LARGE_INDEXES("build large indexes"),
     MERGE_INDEXES("merge indexes"),
     /** Apart, since each takes minutes, in which new runs would pile up. */
     MERGE_LARGE_INDEXES("merge large indexes"),

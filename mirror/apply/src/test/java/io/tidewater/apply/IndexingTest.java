@@ -102,7 +102,7 @@ class IndexingTest {
     void aLargeCompactionPublishesItsFilesWithTheirEntries() {
         TestMirror mirror = mirrorWith(0);
         ask(mirror, IndexRequest.create(1, VALUE, List.of()));
-        mirror.duties.remove(Duty.BUILD_INDEXES);
+        mirror.duties.removeAll(List.of(Duty.BUILD_INDEXES, Duty.BUILD_LARGE_INDEXES));
         long firstNewFile = mirror.state().nextFileId();
         IntStream.range(0, 30).forEach(_ -> trade(mirror));
         assertThat(indexes(mirror).getFirst().runs().values())

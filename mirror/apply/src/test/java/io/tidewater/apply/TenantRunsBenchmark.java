@@ -37,8 +37,12 @@ import java.util.stream.LongStream;
  */
 final class TenantRunsBenchmark {
     private static final int LINES = 22;
-    private static final List<Duty> UPKEEP =
-            List.of(Duty.CHOOSE_INDEXES, Duty.BUILD_INDEXES, Duty.MERGE_INDEXES, Duty.MERGE_LARGE_INDEXES);
+    private static final List<Duty> UPKEEP = List.of(
+            Duty.CHOOSE_INDEXES,
+            Duty.BUILD_INDEXES,
+            Duty.BUILD_LARGE_INDEXES,
+            Duty.MERGE_INDEXES,
+            Duty.MERGE_LARGE_INDEXES);
     private static final TableSchema ORDERS = table(1, 1, Kind.BIGINT, Kind.INTEGER, Kind.TEXT, Kind.TIMESTAMPTZ);
     private static final TableSchema ORDER_LINES = table(
             2,

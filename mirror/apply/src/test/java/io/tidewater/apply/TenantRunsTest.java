@@ -305,6 +305,17 @@ class TenantRunsTest {
         assertThat(mirror.state().table(PROJECTS).indexes()).isEmpty();
     }
 
+    @Test
+    void newFilesGetRunsWhileAnotherIndexAwaitsItsFirstBuild() {
+        load();
+        ask(Family.byTenant(PROJECTS));
+        mirror.duties.remove(Duty.BUILD_LARGE_INDEXES);
+        write(PROJECTS, Operation.UPDATE, IntStream.range(0, 10), project -> project);
+        ask(Family.byTenant(TASKS));
+        assertThat(index(TASKS).runs()).isEmpty();
+        assertThat(index(PROJECTS).uncovered(mirror.state().table(PROJECTS))).isEmpty();
+    }
+
     private void alter(int tableId, Function<Column, Stream<Column>> change) {
         TableSchema old = family.table(tableId);
         mirror.batches.define(List.of(new TableSchema(

@@ -114,7 +114,7 @@ final class TestMirror {
     private boolean step(Duty duty) {
         LogSlot before = state().version();
         return worker.step(duty).isZero()
-                || ((duty == Duty.BUILD_INDEXES || duty == Duty.MERGE_INDEXES)
+                || (EnumSet.range(Duty.BUILD_INDEXES, Duty.MERGE_INDEXES).contains(duty)
                         && !state().version().equals(before));
     }
 

@@ -87,10 +87,21 @@ public final class IndexBuilder {
         MirrorState state = committer.state();
         refused.removeIf(it -> !state.tables().containsKey(it.tableId())
                 || !state.table(it.tableId()).files().containsKey(it.fileId()));
+        return cover(threads(0.5), false);
+    }
+
+    /** The same for files that one thread cannot sort at once, which {@link #coverFiles} leaves alone. */
+    public int coverLargeFiles() {
+        return cover(threads(1.25), true);
+    }
+
+    private int cover(int threads, boolean large) {
+        Function<RunPlanner, List<Job>> jobs = planner ->
+                planner.covers().stream().filter(job -> isLarge(job) == large).toList();
         int known = refused.size();
-        int runs = runSome(threads(1.25), RunPlanner::covers);
+        int runs = runSome(threads, jobs);
         // A file that is refused has spoilt the run of its neighbours.
-        return refused.size() == known ? runs : runs + runSome(threads(1.25), RunPlanner::covers);
+        return refused.size() <= known ? runs : runs + runSome(threads, RunPlanner::covers);
     }
 
     /** Does a few merges, and returns how many. */
@@ -186,16 +197,15 @@ public final class IndexBuilder {
                                 file -> isFree(new IndexedFile(table.id(), index.id(), file)))))
                 .flatMap(planner -> jobsOf.apply(planner).stream())
                 .toList();
-        long load = bench.limits().sortedBytes();
         var plan = new Plan(
                 state,
                 due.stream()
-                        .filter(job -> job.bytes() <= load)
+                        .filter(job -> !isLarge(job))
                         .sorted(Comparator.comparingLong(Job::gain).reversed())
                         .limit(SMALL_JOBS_AT_ONCE)
                         .toList(),
                 due.stream()
-                        .filter(job -> job.bytes() > load)
+                        .filter(this::isLarge)
                         .sorted(Comparator.comparingLong(Job::bytes))
                         .limit(Math.ceilDiv(threads, 2))
                         .toList());
@@ -206,6 +216,10 @@ public final class IndexBuilder {
     /** Not while another thread plans from a state that lacks the result. */
     private synchronized void release(Plan plan) {
         plan.files().forEach(busy::remove);
+    }
+
+    private boolean isLarge(Job job) {
+        return job.bytes() > bench.limits().sortedBytes();
     }
 
     private boolean isFree(IndexedFile file) {

@@ -93,6 +93,7 @@ public final class StatusRows {
                 .with(
                         "ordered_by",
                         index.definition().orderColumnId().stream()
+                                .filter(id -> id != columnId)
                                 .mapToObj(id -> table.column(id).orElseThrow().name())
                                 .findFirst()
                                 .orElse(null));
