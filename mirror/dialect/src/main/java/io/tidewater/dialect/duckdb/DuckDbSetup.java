@@ -49,7 +49,7 @@ public final class DuckDbSetup {
                 List.of(Carrier.DOUBLE),
                 Carrier.BIGINT,
                 (_, carried) -> carried,
-                _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Environment.SYSTEM.now()));
+                _ -> TimeFunctions.clock());
     }
 
     /** The rows of a chunk that share the reading of its last argument compete with each other. */

@@ -1,5 +1,12 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.OfDouble;
+import io.tidewater.dialect.plan.PrimitiveBody.OfDoubles;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
+import io.tidewater.dialect.value.CMath;
+import java.util.concurrent.ThreadLocalRandom;
+
 import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
 import io.tidewater.dialect.duckdb.EngineErrors;
@@ -31,43 +38,43 @@ final class ArithmeticFunctions {
 
     /** Written as operators, they would let the engine move constants across a comparison, and so miss overflows. */
     private static void integers(FunctionTable table) {
-        table.scalar("+(T, T) T").over(INTEGERS).fast("add($0, $1)").java((Long a, Long b) -> Math.addExact(a, b));
+        table.scalar("+(T, T) T").over(INTEGERS).fast("add($0, $1)").ofLongs(Math::addExact);
         table.scalar("-(T, T) T")
                 .over(INTEGERS)
                 .fast("subtract($0, $1)")
-                .java((Long a, Long b) -> Math.subtractExact(a, b));
+                .ofLongs(Math::subtractExact);
         table.scalar("*(T, T) T")
                 .over(INTEGERS)
                 .fast("multiply($0, $1)")
-                .java((Long a, Long b) -> Math.multiplyExact(a, b));
+                .ofLongs(Math::multiplyExact);
         table.scalar("/(T, T) T")
                 .over(INTEGERS)
                 .fast(ZERO_DIVISOR + " ELSE $0 // $1 END")
-                .java((Long a, Long b) -> Math.divideExact(a, divisor(b)));
+                .ofLongs((a, b) -> Math.divideExact(a, divisor(b)));
         table.scalar("% mod(T, T) T")
                 .over(INTEGERS)
                 .fast(ZERO_DIVISOR + " WHEN $1 = -1 THEN $0 % 1 ELSE $0 % $1 END")
-                .java((Long a, Long b) -> a % divisor(b));
-        table.scalar("-(T) T").over(INTEGERS).fast("(- $0)").java((Long a) -> Math.negateExact(a));
-        table.scalar("abs @(T) T").over(INTEGERS).fast("abs($0)").java((Long a) -> Math.absExact(a));
-        table.scalar("&(T, T) T").over(INTEGERS).sql("($0 & $1)");
-        table.scalar("|(T, T) T").over(INTEGERS).sql("($0 | $1)");
-        table.scalar("#(T, T) T").over(INTEGERS).sql("xor($0, $1)");
-        table.scalar("~(T) T").over(INTEGERS).sql("(~ $0)");
-        table.scalar("<<(int2, int4) int2").java((Long a, Long bits) -> (short) (a.intValue() << bits.intValue()));
-        table.scalar(">>(int2, int4) int2").java((Long a, Long bits) -> a.intValue() >> bits.intValue());
-        table.scalar("<<(int4, int4) int4").java((Long a, Long bits) -> a.intValue() << bits.intValue());
-        table.scalar(">>(int4, int4) int4").java((Long a, Long bits) -> a.intValue() >> bits.intValue());
-        table.scalar("<<(int8, int4) int8").java((Long a, Long bits) -> a << bits.intValue());
-        table.scalar(">>(int8, int4) int8").java((Long a, Long bits) -> a >> bits.intValue());
+                .ofLongs((a, b) -> a % divisor(b));
+        table.scalar("-(T) T").over(INTEGERS).fast("(- $0)").ofLong(Math::negateExact);
+        table.scalar("abs @(T) T").over(INTEGERS).fast("abs($0)").ofLong(Math::absExact);
+        table.scalar("&(T, T) T").over(INTEGERS).both("($0 & $1)", new OfLongs((a, b) -> a & b));
+        table.scalar("|(T, T) T").over(INTEGERS).both("($0 | $1)", new OfLongs((a, b) -> a | b));
+        table.scalar("#(T, T) T").over(INTEGERS).both("xor($0, $1)", new OfLongs((a, b) -> a ^ b));
+        table.scalar("~(T) T").over(INTEGERS).both("(~ $0)", OfLong.of(a -> ~a));
+        table.scalar("<<(int2, int4) int2").ofLongs((a, bits) -> (short) ((int) a << (int) bits));
+        table.scalar(">>(int2, int4) int2").ofLongs((a, bits) -> (int) a >> (int) bits);
+        table.scalar("<<(int4, int4) int4").ofLongs((a, bits) -> (int) a << (int) bits);
+        table.scalar(">>(int4, int4) int4").ofLongs((a, bits) -> (int) a >> (int) bits);
+        table.scalar("<<(int8, int4) int8").ofLongs((a, bits) -> a << (int) bits);
+        table.scalar(">>(int8, int4) int8").ofLongs((a, bits) -> a >> (int) bits);
         table.scalar("lcm(T, T) T")
                 .over("int4 int8")
-                .java((Long a, Long b) -> a == 0 || b == 0
+                .ofLongs((a, b) -> a == 0 || b == 0
                         ? 0L
                         : Math.absExact(Math.multiplyExact(a / LongMath.gcd(Math.absExact(a), Math.absExact(b)), b)));
         table.scalar("gcd(T, T) T")
                 .over("int4 int8")
-                .java((Long a, Long b) ->
+                .ofLongs((a, b) ->
                         BigInteger.valueOf(a).gcd(BigInteger.valueOf(b)).longValueExact());
     }
 
@@ -81,85 +88,97 @@ final class ArithmeticFunctions {
             table.scalar("+(T, T) T")
                     .over(type)
                     .fast((guard + " ELSE $0 ? $1 END").replace('?', '+'))
-                    .java((Double a, Double b) -> checked(round.applyAsDouble(a + b), true, a, b));
+                    .ofDoubles((a, b) -> checked(round.applyAsDouble(a + b), true, a, b));
             table.scalar("-(T, T) T")
                     .over(type)
                     .fast((guard + " ELSE $0 ? $1 END").replace('?', '-'))
-                    .java((Double a, Double b) -> checked(round.applyAsDouble(a - b), true, a, b));
+                    .ofDoubles((a, b) -> checked(round.applyAsDouble(a - b), true, a, b));
             table.scalar("*(T, T) T")
                     .over(type)
                     .fast((guard + " WHEN $0 * $1 = 0 AND $0 <> 0 AND $1 <> 0" + underflow).replace('?', '*'))
-                    .java((Double a, Double b) -> checked(round.applyAsDouble(a * b), a == 0 || b == 0, a, b));
-            table.scalar("/(T, T) T").over(type).java((Double a, Double b) -> {
-                if (b == 0 && !a.isNaN()) {
+                    .ofDoubles((a, b) -> checked(round.applyAsDouble(a * b), a == 0 || b == 0, a, b));
+            table.scalar("/(T, T) T").over(type).ofDoubles((a, b) -> {
+                if (b == 0 && !Double.isNaN(a)) {
                     throw Numerics.divisionByZero();
                 }
-                return checked(round.applyAsDouble(a / b), a == 0 || b.isInfinite(), a, b);
+                return checked(round.applyAsDouble(a / b), a == 0 || Double.isInfinite(b), a, b);
             });
         }
         for (String operator : List.of("+", "-", "*", "/")) {
             table.scalar(operator + "(float4, float8)").as("$1::float8 " + operator + " $2");
             table.scalar(operator + "(float8, float4)").as("$1 " + operator + " $2::float8");
         }
-        table.scalar("-(T) T").over(FLOATS).fast("(- $0)").java((Double a) -> -a);
-        table.scalar("abs @(T) T").over(FLOATS).fast("abs($0)").java((Double a) -> Math.abs(a));
+        table.scalar("-(T) T").over(FLOATS).fast("(- $0)").ofDouble(a -> -a);
+        table.scalar("abs @(T) T").over(FLOATS).fast("abs($0)").ofDouble(Math::abs);
     }
 
     private static void mathematics(FunctionTable table) {
         table.scalar("round(float8)").as("\"#rint\"($1)");
-        table.scalar("floor(float8) float8").fast("floor($0)").java((Double a) -> Math.floor(a));
-        table.scalar("ceil ceiling(float8) float8").fast("ceil($0)").java((Double a) -> Math.ceil(a));
-        table.scalar("trunc(float8) float8").sql("trunc($0)");
-        table.scalar("sign(float8) float8").sql("CAST(sign($0) AS DOUBLE)");
+        table.scalar("floor(float8) float8").fast("floor($0)").ofDouble(Math::floor);
+        table.scalar("ceil ceiling(float8) float8").fast("ceil($0)").ofDouble(Math::ceil);
+        table.scalar("trunc(float8) float8").both("trunc($0)", new OfDouble(a -> a < 0 ? Math.ceil(a) : Math.floor(a)));
+        table.scalar("sign(float8) float8").both("CAST(sign($0) AS DOUBLE)", new OfDouble(a -> a > 0 ? 1 : a < 0 ? -1 : 0));
         table.scalar("sqrt |/(float8) float8")
                 .fast("sqrt(CASE WHEN $0 < 0 THEN " + EngineErrors.raise(Transcendentals.negativeRoot())
                         + " ELSE $0 END)")
-                .java((Double a) -> {
+                .ofDouble(a -> {
                     if (a < 0) {
                         throw Transcendentals.negativeRoot();
                     }
                     return Math.sqrt(a);
                 });
-        // Java checks the arguments. The engine calls the machine's C library, as PostgreSQL does, for the same last
-        // digit.
+        // Java checks the arguments, and then either executor calls the C library.
         table.scalar("exp(float8)").as("\"#exp\"(\"#exponent\"($1))");
-        table.scalar("#exponent(float8) float8").java((Double a) -> {
-            var _ = checked(Math.exp(a), a.isInfinite(), a);
+        table.scalar("#exponent(float8) float8").ofDouble(a -> {
+            var _ = checked(Math.exp(a), Double.isInfinite(a), a, a);
             return a;
         });
         table.scalar("ln(float8)").as("\"#ln\"(\"#positive\"($1))");
         table.scalar("log log10(float8)").as("\"#log10\"(\"#positive\"($1))");
-        table.scalar("#positive(float8) float8").java((Double a) -> positive(a));
+        table.scalar("#positive(float8) float8").ofDouble(a -> positive(a));
         table.scalar("power pow ^(float8, float8)")
                 .by(site -> site.call("#pow", site.call("#base", site.at(0), Choices.once(site.at(1))), site.at(1)));
-        table.scalar("#base(float8, float8) float8").java((Double a, Double b) -> {
-            Transcendentals.checkPower(a, b, b.isNaN() || Math.floor(b) == b);
-            var _ = checked(Math.pow(a, b), a == 0 || a.isInfinite() || b.isInfinite(), a, b);
+        table.scalar("#base(float8, float8) float8").ofDoubles((a, b) -> {
+            Transcendentals.checkPower(a, b, Double.isNaN(b) || Math.floor(b) == b);
+            var _ = checked(Math.pow(a, b), a == 0 || Double.isInfinite(a) || Double.isInfinite(b), a, b);
             return a;
         });
-        table.scalar("#pow(float8, float8) float8").sql("pow($0, $1)");
+        table.scalar("#pow(float8, float8) float8").both("pow($0, $1)", new OfDoubles(CMath.binary("pow")));
         for (String name : List.of("exp", "ln", "log10")) {
-            table.scalar("#" + name + "(float8) float8").sql(name + "($0)");
+            table.scalar("#" + name + "(float8) float8").both(name + "($0)", new OfDouble(CMath.unary(name)));
         }
         table.scalar("degrees(float8)").as("$1 / (pi() / 180)");
         table.scalar("radians(float8)").as("$1 * (pi() / 180)");
-        table.scalar("cot(float8) float8").sql("(1 / tan($0))");
-        for (String name : List.of("cbrt", "sin", "cos", "tan", "atan", "sinh", "cosh", "tanh")) {
-            table.scalar(name + "(float8) float8").sql(name + "($0)");
+        table.scalar("cot(float8) float8").both("(1 / tan($0))", new OfDouble(upTo(Double.MAX_VALUE, "tan").andThen(tangent -> 1 / tangent)));
+for (String name : List.of("sin", "cos", "tan")) {
+table.scalar(name + "(float8) float8").both(name + "($0)", new OfDouble(upTo(Double.MAX_VALUE, name)));
+}
+        for (String name : List.of("cbrt", "atan", "sinh", "cosh", "tanh")) {
+            table.scalar(name + "(float8) float8").both(name + "($0)", new OfDouble(CMath.unary(name)));
         }
         for (String name : List.of("asin", "acos")) {
             table.scalar(name + "(float8) float8")
-                    .sql(name + "(CASE WHEN abs($0) > 1 AND NOT isnan($0) THEN "
-                            + EngineErrors.raise(outOfRange("input")) + " ELSE $0 END)");
+                    .both(name + "(CASE WHEN abs($0) > 1 AND NOT isnan($0) THEN "
+                            + EngineErrors.raise(outOfRange("input")) + " ELSE $0 END)", new OfDouble(upTo(1, name)));
         }
-        table.scalar("atan2(float8, float8) float8").sql("atan2($0, $1)");
-        table.scalar("pi() float8").sql("pi()");
-        table.scalar("random() float8").sql("random()", Trait.VOLATILE);
+        table.scalar("atan2(float8, float8) float8").both("atan2($0, $1)", new OfDoubles(CMath.binary("atan2")));
+        table.scalar("pi() float8").both("pi()", _ -> Math.PI);
+        table.scalar("random() float8").both("random()", _ -> ThreadLocalRandom.current().nextDouble(), Trait.VOLATILE);
     }
 
-    /** The result, unless it overflowed from finite operands or underflowed to a zero that it cannot be. */
-    static double checked(double result, boolean canBeZero, double... operands) {
-        if (Double.isInfinite(result) && Arrays.stream(operands).noneMatch(Double::isInfinite)) {
+    /** A function of the C library whose argument may lie no further from zero. */
+private static DoubleUnaryOperator upTo(double limit, String name) {
+return CMath.unary(name).compose(value -> {
+if (Math.abs(value) > limit) {
+throw outOfRange("input");
+}
+return value;
+});
+}
+
+/** The result, unless it overflowed from finite operands or underflowed to a zero that it cannot be. */
+    static double checked(double result, boolean canBeZero, double left, double right) {
+        if (Double.isInfinite(result) && !Double.isInfinite(left) && !Double.isInfinite(right)) {
             throw outOfRange("overflow");
         } else if (result == 0 && !canBeZero) {
             throw outOfRange("underflow");

@@ -1,5 +1,8 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
+
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.type.SqlType;
@@ -29,26 +32,26 @@ final class CastFunctions {
         table.scalar("#signed_oid(oid) int4").java((Long id) -> id.intValue());
         ConventionRules.define(table);
         table.scalar("#int4_to_bool(int4) bool").fast("($0 <> 0)").java((Long number) -> number != 0);
-        table.scalar("#bool_to_int4(bool) int4").fast("CAST($0 AS INTEGER)").java((Boolean truth) -> truth);
+        table.scalar("#bool_to_int4(bool) int4").fast("CAST($0 AS INTEGER)").javaOfAll(new Same());
         table.scalar("#bool_to_text(bool) text").fast("CAST($0 AS VARCHAR)").java((Boolean truth) -> truth.toString());
 
         table.scalar("#float4(float8) float4")
-                .java((Double number) -> ArithmeticFunctions.checked(number.floatValue(), number == 0, number));
+                .ofDouble(number -> ArithmeticFunctions.checked((float) number, number == 0, number, number));
         table.scalar("#float_to_numeric(float4) numeric")
                 .java((Double number) -> Numerics.ofFloat(number, FLOAT4_DIGITS));
         table.scalar("#float_to_numeric(float8) numeric")
                 .java((Double number) -> Numerics.ofFloat(number, FLOAT8_DIGITS));
-        table.scalar("#rint(float8) float8").java((Double number) -> Math.rint(number));
+        table.scalar("#rint(float8) float8").ofDouble(Math::rint);
         table.scalar("#numeric_to_int8(numeric) int8").java((Number number) -> Numerics.finite(number));
         table.scalar("#decimal_to_float8(numeric) float8")
                 .fast("CAST(CAST($0 AS VARCHAR) AS DOUBLE)")
-                .java((Number number) -> number);
+                .javaOfAll(new Same());
         table.scalar("#date(timestamp) date")
                 .fast(Casts.unseen("CAST($0 AS DATE)"))
                 .drifting(Timestamps.DAY, 0)
-                .java((Long micros) -> micros);
+                .javaOfAll(new Same());
         table.scalar("#time(timestamp) time")
-                .java((Long micros) -> Timestamps.isFinite(micros) ? Math.floorMod(micros, Timestamps.DAY) : null);
+                .javaOfAll(OfLong.orNull(micros -> Timestamps.isFinite(micros) ? Math.floorMod(micros, Timestamps.DAY) : OfLong.NONE));
         table.scalar("#time_to_interval(time) interval")
                 .fast("to_microseconds($0)")
                 .java((Long micros) -> new Interval(0, 0, micros));

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
+
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
@@ -18,7 +20,7 @@ public final class Casts {
     private static final int DOUBLE_DIGITS = 15;
 
     private static final Operation MIDNIGHT = Operation.sql("midnight", unseen("CAST($0 AS TIMESTAMP)"))
-            .computedBy(a -> a.get(0))
+            .computedBy(new Same())
             .drifting(Drift.NONE);
 
     private Casts() {}

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
+
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -21,7 +23,7 @@ public final class Choices {
     private static final int MAX_REPEATED_SIZE = 12;
 
     private static final Operation IN_TURN =
-            Operation.sql("in_turn", "CASE WHEN random() >= 0 THEN $0 END").computedBy(a -> a.get(0));
+            Operation.sql("in_turn", "CASE WHEN random() >= 0 THEN $0 END").computedBy(new Same());
 
     private Choices() {}
 

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.Casing;
+
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.collation.Leaders;
@@ -43,9 +45,9 @@ public final class CollatedFunctions {
         table.scalar("#jsonb_order(jsonb, text) text")
                 .java((String json, String collation) -> JsonValue.parse(json).orderKey(text -> key(text, collation)));
         table.scalar("#lower(text, text) text")
-                .java((String text, String collation) -> find(collation).lower(text));
+                .javaOfAll(new Casing(false));
         table.scalar("#upper(text, text) text")
-                .java((String text, String collation) -> find(collation).upper(text));
+                .javaOfAll(new Casing(true));
         table.scalar("#initcap(text, text) text")
                 .java((String text, String collation) -> find(collation).initcap(text));
         table.scalar("#engine_lower(text) text")

@@ -1,5 +1,14 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.OfDouble;
+import io.tidewater.dialect.plan.PrimitiveBody.OfDoubles;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.function.Overload.Role;
@@ -75,7 +84,8 @@ final class Definition {
         return this;
     }
 
-    void sql(String sql, Trait... traits) {
+    /** For a building block that only DuckDB meets. */
+void sql(String sql, Trait... traits) {
         template = sql;
         implement(operation -> operation.with(traits));
     }
@@ -86,7 +96,21 @@ final class Definition {
         implement(operation -> operation.computedBy(a -> body.apply(typed(a.value(0)), typed(a.value(1)))));
     }
 
-    <A> void java(Of1<A> body) {
+    /** DuckDB computes it by this SQL alone, and Java by the body. */
+void both(String sql, Operation.Body body, Trait... traits) {
+template = sql;
+implement(operation -> operation.computedBy(body).with(traits));
+}
+
+void ofLong(LongUnaryOperator body) { javaOfAll(OfLong.of(body)); }
+
+void ofLongs(LongBinaryOperator body) { javaOfAll(new OfLongs(body)); }
+
+void ofDouble(DoubleUnaryOperator body) { javaOfAll(new OfDouble(body)); }
+
+void ofDoubles(DoubleBinaryOperator body) { javaOfAll(new OfDoubles(body)); }
+
+<A> void java(Of1<A> body) {
         javaOfAll(a -> body.apply(typed(a.value(0))));
     }
 

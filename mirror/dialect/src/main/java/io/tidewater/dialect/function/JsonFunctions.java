@@ -1,5 +1,8 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.value.ArrayValues;
+
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions and operators that look into json and jsonb. */
 final class JsonFunctions {
-    static final Operation ZIP = Operation.sql("zip", "CAST(list_zip($0, $1) AS $T)");
+    static final Operation ZIP = Operation.sql("zip", "CAST(list_zip($0, $1) AS $T)").computedBy(a -> ArrayValues.zip(a.list(0), a.list(1))).with(Trait.LATE);
 
     private JsonFunctions() {}
 

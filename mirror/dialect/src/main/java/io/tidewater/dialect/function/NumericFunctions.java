@@ -1,5 +1,9 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
+import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
+
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -21,15 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Operators and functions on numerics. None passes through a double. */
 final class NumericFunctions {
-    private static final Operation ADD = exact("($0 + $1)", Numerics::add);
-    private static final Operation SUBTRACT = exact("($0 - $1)", Numerics::subtract);
-    private static final Operation MULTIPLY = exact("CAST($0 * $1 AS $T)", Numerics::multiply);
-    private static final Operation NEGATE = exact("(- $0)", Numerics::negate);
-    static final Operation ABS = exact("abs($0)", Numerics::abs);
+    private static final Operation ADD = exact("($0 + $1)", NumericOperator.ADD);
+    private static final Operation SUBTRACT = exact("($0 - $1)", NumericOperator.SUBTRACT);
+    private static final Operation MULTIPLY = exact("CAST($0 * $1 AS $T)", NumericOperator.MULTIPLY);
+    private static final Operation NEGATE = exact("(- $0)", NumericOperator.NEGATE);
+    static final Operation ABS = exact("abs($0)", NumericOperator.ABS);
     private static final Operation FLOOR =
-            exact("CAST(floor($0) AS $T)", value -> Numerics.round(value, 0, RoundingMode.FLOOR));
+            exact("CAST(floor($0) AS $T)", Rounding.toWhole(RoundingMode.FLOOR));
     private static final Operation CEILING =
-            exact("CAST(ceil($0) AS $T)", value -> Numerics.round(value, 0, RoundingMode.CEILING));
+            exact("CAST(ceil($0) AS $T)", Rounding.toWhole(RoundingMode.CEILING));
 
     private NumericFunctions() {}
 
@@ -40,7 +44,7 @@ final class NumericFunctions {
         table.scalar("/(numeric, numeric)")
                 .by(site -> ExactQuotients.of(site).orElseGet(() -> site.call("#divide", site.at(0), site.at(1))));
         table.scalar("#divide(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divide(a, b));
-        table.scalar("% mod(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.remainder(a, b));
+        table.scalar("% mod(numeric, numeric) numeric").javaOfAll(NumericOperator.REMAINDER);
         table.scalar("div(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divideWhole(a, b));
         table.scalar("-(numeric)").by(site -> signed(site, NEGATE, "#negate"));
         table.scalar("abs @(numeric)").by(site -> signed(site, ABS, "#abs"));
@@ -49,7 +53,7 @@ final class NumericFunctions {
         table.scalar("round(numeric, int4)").by(NumericFunctions::round);
         table.scalar("trunc(numeric)").as("trunc($1, 0)");
         table.scalar("trunc(numeric, int4) numeric")
-                .java((Number a, Long scale) -> Numerics.round(a, scale, RoundingMode.DOWN));
+                .javaOfAll(Rounding.toGivenScale(RoundingMode.DOWN));
         table.scalar("floor(numeric)").by(site -> whole(site, FLOOR, RoundingMode.FLOOR));
         table.scalar("ceil ceiling(numeric)").by(site -> whole(site, CEILING, RoundingMode.CEILING));
         table.scalar("scale(numeric) int4").java((Number a) -> a instanceof BigDecimal exact ? exact.scale() : null);
@@ -105,15 +109,15 @@ final class NumericFunctions {
     }
 
     private static void buildingBlocks(FunctionTable table) {
-        table.scalar("#add(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.add(a, b));
-        table.scalar("#subtract(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.subtract(a, b));
-        table.scalar("#multiply(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.multiply(a, b));
-        table.scalar("#negate(numeric) numeric").java((Number a) -> Numerics.negate(a));
-        table.scalar("#abs(numeric) numeric").java((Number a) -> Numerics.abs(a));
+        table.scalar("#add(numeric, numeric) numeric").javaOfAll(NumericOperator.ADD);
+        table.scalar("#subtract(numeric, numeric) numeric").javaOfAll(NumericOperator.SUBTRACT);
+        table.scalar("#multiply(numeric, numeric) numeric").javaOfAll(NumericOperator.MULTIPLY);
+        table.scalar("#negate(numeric) numeric").javaOfAll(NumericOperator.NEGATE);
+        table.scalar("#abs(numeric) numeric").javaOfAll(NumericOperator.ABS);
         table.scalar("#round(numeric, int4, text) numeric")
-                .java((Number a, Long scale, String mode) -> Numerics.round(a, scale, RoundingMode.valueOf(mode)));
+                .javaOfAll(new Rounding(a -> a.whole(1), a -> RoundingMode.valueOf(a.text(2))));
         table.scalar("#rescale(numeric, int4) numeric")
-                .java((Number a, Long scale) -> Numerics.round(a, scale, RoundingMode.UNNECESSARY));
+                .javaOfAll(NumericOperator.RESCALE);
         table.scalar("#fit(numeric, int4, int4) numeric")
                 .java((Number a, Long precision, Long scale) ->
                         Double.isNaN(a.doubleValue()) ? a : Numerics.fixed(a, precision.intValue(), scale.intValue()));
@@ -121,7 +125,7 @@ final class NumericFunctions {
                 .java((Number a, Long precision, Long scale) ->
                         Numerics.fixed(a, precision.intValue(), scale.intValue()));
         table.scalar("#floor_divide(int8, int8) int8")
-                .sql("($0 // $1 - CAST($0 % $1 < 0 AS BIGINT))", (Long a, Long b) -> Math.floorDiv(a, b));
+                .both("($0 // $1 - CAST($0 % $1 < 0 AS BIGINT))", new OfLongs(Math::floorDiv));
         table.scalar("#numeric_key(numeric) text").java((Number a) -> Numerics.key(a));
         table.scalar("#bound(numeric, int4, int4, text) numeric")
                 .java((Number a, Long precision, Long scale, String mode) ->
@@ -195,11 +199,7 @@ final class NumericFunctions {
         return Decimals.narrowly(value, each -> Call.of(decimal, type, each));
     }
 
-    private static Operation exact(String sql, BinaryOperator<Number> body) {
-        return Operation.sql(sql, sql).computedBy(a -> body.apply((Number) a.value(0), (Number) a.value(1)));
-    }
-
-    private static Operation exact(String sql, UnaryOperator<Number> body) {
-        return Operation.sql(sql, sql).computedBy(a -> body.apply((Number) a.value(0)));
-    }
+    private static Operation exact(String sql, Operation.Body body) {
+return Operation.sql(sql, sql).computedBy(body);
+}
 }

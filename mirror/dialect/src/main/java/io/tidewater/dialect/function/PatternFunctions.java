@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
+
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -18,7 +20,9 @@ final class PatternFunctions {
     /** A character value is matched with its padding. */
     private static final String SUBJECTS = "text bpchar";
 
-    private PatternFunctions() {}
+    private static final TextMeasure LIKE = new TextMeasure(a -> LikePatterns.matcher(a.text(1)), true);
+
+private PatternFunctions() {}
 
     static void define(FunctionTable table) {
         table.scalar("~~(T, text)").over(SUBJECTS).by(site -> like(site, subject(site), site.at(1)));
@@ -34,12 +38,12 @@ final class PatternFunctions {
                     .over(SUBJECTS)
                     .by(site -> Core.not(site.call(operator, site.at(0), site.at(1))));
         }
-        table.scalar("#like(text, text) bool").sql("($0 LIKE $1)", LikePatterns::matches);
+        table.scalar("#like(text, text) bool").both("($0 LIKE $1)", LIKE);
         table.scalar("like(T, text)").over("text name").as("$1 LIKE $2");
         table.scalar("notlike(T, text)").over("text name").as("$1 NOT LIKE $2");
-        table.scalar("#like_escaped(text, text) bool").sql("($0 LIKE $1 ESCAPE '\\')", LikePatterns::matches);
+        table.scalar("#like_escaped(text, text) bool").both("($0 LIKE $1 ESCAPE '\\')", LIKE);
         table.scalar("#like_deep(text, text) bool")
-                .java((String s, String pattern) -> LikePatterns.matches(s, pattern));
+                .javaOfAll(LIKE);
         table.scalar("#is_shallow(text) bool").java((String pattern) -> LikePatterns.isShallow(pattern));
         table.scalar("#complete_pattern(text) text").java((String pattern) -> LikePatterns.complete(pattern));
         table.scalar("#like_prefix(text) text").java((String pattern) -> LikePatterns.prefix(pattern));

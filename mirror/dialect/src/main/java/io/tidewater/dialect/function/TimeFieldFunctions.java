@@ -1,5 +1,9 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
+import io.tidewater.pgsql.codec.WallClock;
+import java.util.function.LongUnaryOperator;
+
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Core;
@@ -53,11 +57,11 @@ final class TimeFieldFunctions {
                         .drifting(field.longest(), 0);
                 boolean inEngine = field.compareTo(TimeField.SECOND) >= 0 && field.compareTo(TimeField.YEAR) <= 0;
                 (inEngine ? cut.fast(Casts.unseen("CAST(date_trunc('" + field + "', $0) AS TIMESTAMP)")) : cut)
-                        .java((Long at) -> field.truncate(at));
+                        .ofLong(field::truncate);
                 // A zone has skipped a whole day before now.
                 table.scalar("#trunc_" + field + "(timestamptz, text) timestamptz")
                         .drifting(field.longest() + Timestamps.DAY, Timestamps.DAY)
-                        .java((Long at, String zone) -> field.truncate(at, zone));
+                        .javaOfAll(OfLong.from(a -> truncation(field, a.text(1))));
             }
         }
         table.scalar("extract(text, T)")
@@ -99,13 +103,22 @@ final class TimeFieldFunctions {
         table.scalar("date_trunc(text, interval) interval")
                 .java((String unit, Interval span) -> TimeField.of(unit).truncate(span));
         table.scalar("#trunc(text, timestamptz, text) timestamptz")
-                .java((String unit, Long at, String zone) -> TimeField.of(unit).truncate(at, zone));
+                .javaOfAll(new OfLong(1, a -> truncation(TimeField.of(a.text(0)), a.text(2)), false));
         table.scalar("date_bin(interval, T, T) T")
                 .over("timestamp timestamptz")
-                .java((Interval stride, Long at, Long origin) -> Timestamps.bin(stride, at, origin));
+                .javaOfAll(new OfLong(1, a -> binning((Interval) a.value(0), a.whole(2)), false));
     }
 
-    private static void reading(FunctionTable table, TimeField field) {
+    private static LongUnaryOperator truncation(TimeField unit, String zone) {
+WallClock clock = Timestamps.clock(zone);
+return at -> unit.truncate(at, clock);
+}
+
+private static LongUnaryOperator binning(Interval stride, long origin) {
+return at -> Timestamps.bin(stride, at, origin);
+}
+
+private static void reading(FunctionTable table, TimeField field) {
         PgException infinite = PgException.unsupported("extracting the " + field + " of an infinite value");
         String guard = "CASE WHEN isinf($0) THEN " + EngineErrors.raise(infinite);
         String sql = switch (field) {
@@ -114,12 +127,12 @@ final class TimeFieldFunctions {
             default -> ENGINE_FIELDS.get(field);
         };
         Definition read = table.scalar("#" + field + "(timestamp) int8");
-        (sql == null ? read : read.fast(sql)).java((Long at) -> {
+        (sql == null ? read : read.fast(sql)).javaOfAll(OfLong.orNull(at -> {
             if (!Timestamps.isFinite(at) && field.isMonotonic()) {
                 throw PgException.unsupported("extracting the " + field + " of an infinite value");
             }
-            return Timestamps.isFinite(at) ? field.read(at) : null;
-        });
+            return Timestamps.isFinite(at) ? field.read(at) : OfLong.NONE;
+}));
         Definition ofInterval = table.scalar("#" + field + "(interval) int8");
         String inEngine = ENGINE_INTERVAL_FIELDS.get(field);
         (inEngine == null ? ofInterval : ofInterval.fast(inEngine)).java((Interval span) -> field.read(span));

@@ -1,5 +1,9 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.base.Environment;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -21,12 +25,17 @@ public final class TimeFunctions {
     public static final String CLOCK_FUNCTION = "pg_clock";
 
     private static final Operation CLOCK = Operation.sql("clock", "make_timestamp(" + CLOCK_FUNCTION + "(random()))")
-            .with(Operation.Trait.VOLATILE);
+            .computedBy(_ -> clock()).with(Operation.Trait.VOLATILE);
     private static final String TIMESTAMPS = "timestamp timestamptz";
 
     private TimeFunctions() {}
 
-    static void define(FunctionTable table) {
+    /** The time of day, in microseconds since 1970. */
+public static long clock() {
+return ChronoUnit.MICROS.between(Instant.EPOCH, Environment.SYSTEM.now());
+}
+
+static void define(FunctionTable table) {
         table.scalar("now current_timestamp transaction_timestamp()").by(_ -> new Expr.Clock(false));
         table.scalar("statement_timestamp()").by(_ -> new Expr.Clock(true));
         table.scalar("clock_timestamp()").by(_ -> Call.of(CLOCK, SqlType.TIMESTAMPTZ));
@@ -39,7 +48,8 @@ public final class TimeFunctions {
                 .over(TIMESTAMPS)
                 .java((Long at, Long digits) -> Timestamps.round(at, digits, DateTimes.EPOCH_2000_MICROS));
         table.scalar("#round_time(time, int4) time").java((Long at, Long digits) -> Timestamps.round(at, digits, 0));
-        table.scalar("isfinite(T) bool").over("date " + TIMESTAMPS).sql("isfinite($0)");
+        table.scalar("isfinite(date)").as("$1 NOT IN ('infinity', '-infinity')");
+table.scalar("isfinite(T) bool").over(TIMESTAMPS).both("isfinite($0)", a -> Timestamps.isFinite(a.whole(0)));
         table.scalar("isfinite(interval)").as("CASE WHEN $1 IS NOT NULL THEN true END");
         table.scalar("age(timestamp, timestamp) interval")
                 .java((Long later, Long earlier) -> Timestamps.age(later, earlier));

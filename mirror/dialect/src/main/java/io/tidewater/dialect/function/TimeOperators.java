@@ -1,5 +1,8 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
+import io.tidewater.pgsql.codec.WallClock;
+
 import static io.tidewater.dialect.value.Timestamps.DAY;
 
 import io.tidewater.dialect.duckdb.EngineErrors;
@@ -24,10 +27,10 @@ final class TimeOperators {
     static void define(FunctionTable table) {
         table.scalar("#to_local(timestamptz, text) timestamp")
                 .drifting(MAX_OFFSET, MAX_OFFSET)
-                .java((Long at, String zone) -> Timestamps.toLocal(at, zone));
+                .javaOfAll(OfLong.from(a -> Timestamps.clock(a.text(1))::toLocal));
         table.scalar("#to_instant(timestamp, text) timestamptz")
                 .drifting(MAX_OFFSET, MAX_OFFSET)
-                .java((Long at, String zone) -> Timestamps.toInstant(at, zone));
+                .javaOfAll(OfLong.from(a -> Timestamps.clock(a.text(1))::toInstant));
         table.scalar("#zone(text, text) text").java((String name, String session) -> Timestamps.zoneId(name, session));
         table.scalar("#zone(interval, text) text").java((Interval offset, String _) -> Timestamps.zoneId(offset));
         table.scalar("timezone(T, timestamptz)")
@@ -45,20 +48,26 @@ final class TimeOperators {
         table.scalar("+(date, int4)").as("\"#plus_days\"($1, $2)");
         table.scalar("#plus_days(date, int8) date")
                 .fast(dateSum())
-                .java((Long date, Long days) -> Timestamps.plusDays(date, days));
+                .ofLongs(Timestamps::plusDays);
         table.scalar("+(int4, date)").as("$2 + $1");
         table.scalar("-(date, int4)").as("\"#plus_days\"($1, - $2::int8)");
         table.scalar("-(date, date) int4")
-                .java((Long later, Long earlier) ->
-                        Timestamps.between(later, earlier).days());
+                .ofLongs((later, earlier) -> Timestamps.between(later, earlier).days());
         table.scalar("+(date, T)").over("interval time").as("$1::timestamp + $2::interval");
         table.scalar("+(time, date)").as("$2 + $1");
         table.scalar("+(timestamp, interval) timestamp")
                 .fast(timestampSum())
-                .java((Long at, Interval span) -> Timestamps.plus(at, span));
+                .javaOfAll(OfLong.from(a -> {
+var span = (Interval) a.value(1);
+return at -> Timestamps.plus(at, span);
+}));
         table.scalar("+(timestamptz, interval)").by(TimeOperators::advance);
         table.scalar("#plus(timestamptz, interval, text) timestamptz")
-                .java((Long at, Interval span, String zone) -> Timestamps.plus(at, span, zone));
+                .javaOfAll(OfLong.from(a -> {
+var span = (Interval) a.value(1);
+WallClock clock = Timestamps.clock(a.text(2));
+return at -> Timestamps.plus(at, span, clock);
+}));
         table.scalar("+(time, interval) time")
                 .java((Long time, Interval span) -> Math.floorMod(time + Intervals.clearOfLimits(span.micros()), DAY));
         table.scalar("+(interval, T)").over(MOMENTS).as("$2 + $1");

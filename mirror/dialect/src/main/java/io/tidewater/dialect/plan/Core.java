@@ -1,5 +1,9 @@
 package io.tidewater.dialect.plan;
 
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
+import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
+import io.tidewater.dialect.value.Utf8Spans;
+
 import io.tidewater.dialect.plan.Operation.Arguments;
 import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.type.SqlType;
@@ -45,10 +49,11 @@ public final class Core {
 
     /** True if the first argument is; otherwise unknown if the second is true; otherwise false. */
     public static final Operation TRUE_OR_UNKNOWN =
-            Operation.sql("true_or_unknown", "CASE WHEN $0 THEN true WHEN $1 THEN NULL ELSE false END");
+            Operation.sql("true_or_unknown", "CASE WHEN $0 THEN true WHEN $1 THEN NULL ELSE false END")
+.computedBy(a -> Objects.equals(a.get(0), true) ? Boolean.valueOf(true) : Objects.equals(a.get(1), true) ? null : Boolean.valueOf(false)).with(Trait.LENIENT, Trait.LATE);
 
     public static final Operation STARTS_WITH = Operation.sql("starts_with", "starts_with($0, $1)")
-            .computedBy(a -> ((String) a.value(0)).startsWith((String) a.value(1)));
+            .computedBy(new TextMeasure(a -> Utf8Spans.startsWith(a.bytes(1)), true));
 
     /** Pairs of a condition and a result, and then the result if none holds. */
     public static final Operation CASE =
@@ -64,14 +69,14 @@ public final class Core {
 
     /** The same value in the same engine type, under another type's name. */
     public static final Operation RELABEL =
-            Operation.sql("relabel", "$0").computedBy(a -> a.get(0)).drifting(Drift.NONE);
+            Operation.sql("relabel", "$0").computedBy(new Same()).drifting(Drift.NONE);
 
     /** A value that is known early, and is computed before the query runs even if it stands in a branch. */
-    public static final Operation UP_FRONT = Operation.sql("up_front", "$0").computedBy(a -> a.get(0));
+    public static final Operation UP_FRONT = Operation.sql("up_front", "$0").computedBy(new Same());
 
     /** The engine's cast, where that gives PostgreSQL's value or fails. */
     public static final Operation CONVERT =
-            Operation.of("convert", Core::writeCast).computedBy(a -> a.get(0));
+            Operation.of("convert", Core::writeCast).computedBy(new Same());
 
     /** The engine's cast, where that cannot change the value. */
     public static final Operation WIDEN = CONVERT.drifting(Drift.NONE);
@@ -83,11 +88,11 @@ public final class Core {
             "row",
             (call, argument) -> IntStream.range(0, call.children().size())
                     .mapToObj(i -> "f" + i + " := " + argument.apply(i))
-                    .collect(Collectors.joining(", ", "struct_pack(", ")")));
+                    .collect(Collectors.joining(", ", "struct_pack(", ")"))).computedBy(Arguments::all).with(Trait.LENIENT, Trait.LATE);
     static final Operation FIELD = Operation.of(
             "field",
             (call, argument) -> "struct_extract(" + argument.apply(0) + ", 'f"
-                    + call.argument(1).constant() + "')");
+                    + call.argument(1).constant() + "')").computedBy(a -> a.list(0).get((int) a.whole(1))).with(Trait.LATE);
 
     /** A row for each element of an array. Several in one select list advance together. */
     public static final Operation UNNEST = Operation.sql("unnest", "unnest($0)");

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.plan;
 
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
+
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.Kind;
@@ -19,7 +21,7 @@ public record Derivation(Strength strength, long collation, List<Derivation> fie
 
     /** The first argument, with the collation and the strength that the others give. */
     private static final Operation COLLATE =
-            Operation.sql("collate", "$0").computedBy(a -> a.get(0)).drifting(Drift.NONE);
+            Operation.sql("collate", "$0").computedBy(new Same()).drifting(Drift.NONE);
 
     /** From the weakest. */
     public enum Strength {

@@ -123,11 +123,8 @@ public final class Evaluator {
                 given += Footprint.of(arguments.get(i));
             }
             Work.charge(COPIES_OF_ARGUMENTS * given);
-            result = operation.body().apply(arguments);
-            result = result == null ? null : ValueRange.fit(result, type);
-        } catch (ArithmeticException | DateTimeException e) {
-            throw ValueRange.outOfRange(type, e);
-        } finally {
+            result = compute(operation, arguments, type);
+} finally {
             Work.backTo(heldBefore);
         }
         if (result instanceof String || result instanceof List<?> || result instanceof BigDecimal) {
@@ -136,7 +133,17 @@ public final class Evaluator {
         return result;
     }
 
-    public @Nullable Object value(Expr expression) {
+    /** As {@link #run}, for a caller that itself charges the arguments and the result, and takes back what the body charges. */
+public static @Nullable Object compute(Operation operation, Arguments arguments, SqlType type) {
+try {
+Object result = operation.body().apply(arguments);
+return result == null ? null : ValueRange.fit(result, type);
+} catch (ArithmeticException | DateTimeException e) {
+throw ValueRange.outOfRange(type, e);
+}
+}
+
+public @Nullable Object value(Expr expression) {
         if (!known.isEmpty()
                 && !(expression instanceof Expr.Constant)
                 && expression.isKnownEarly()

@@ -48,20 +48,9 @@ public final class Texts {
         return text.codePointCount(0, text.length());
     }
 
-    /** The characters from position {@code from} to before {@code to}, as far as the text has them. */
-    public static String slice(String text, long from, long to) {
-        int length = length(text);
-        int start = Math.clamp(from - 1, 0, length);
-        int begin = text.offsetByCodePoints(0, start);
-        return text.substring(begin, text.offsetByCodePoints(begin, Math.clamp(to - 1, start, length) - start));
-    }
-
-    public static String substring(String text, long from, long count) {
-        if (count < 0) {
-            throw negativeLength();
-        }
-        return slice(text, from, from + count);
-    }
+    private static String slice(String text, long from, long to) {
+return Utf8Spans.part(text, Utf8Spans.slice(from, to));
+}
 
     public static String trimStart(String text, String characters) {
         int start = 0;
@@ -168,26 +157,7 @@ public final class Texts {
         return text.codePoints().mapToObj(Character::toString).toList();
     }
 
-    public static String splitPart(String text, String separator, long position) {
-        if (position == 0) {
-            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
-        }
-        if (position > 0 && !separator.isEmpty()) {
-            int start = 0;
-            for (long skipped = 1; skipped < position; skipped++) {
-                int found = find(text, separator, start);
-                if (found < 0) {
-                    return "";
-                }
-                start = found + separator.length();
-            }
-            int end = find(text, separator, start);
-            return text.substring(start, end < 0 ? text.length() : end);
-        }
-        List<String> parts = split(text, separator);
-        long index = position > 0 ? position - 1 : parts.size() + position;
-        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
-    }
+    
 
     public static String character(long code) {
         if (code <= 0 || code > Character.MAX_CODE_POINT || Character.getType((int) code) == Character.SURROGATE) {

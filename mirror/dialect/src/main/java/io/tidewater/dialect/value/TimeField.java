@@ -1,5 +1,7 @@
 package io.tidewater.dialect.value;
 
+import io.tidewater.pgsql.codec.WallClock;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.tidewater.pgsql.PgException;
@@ -85,27 +87,33 @@ public enum TimeField {
 
     /** The field of a finite timestamp. */
     public long read(long micros) {
-        LocalDateTime local = Timestamps.local(micros);
-        int year = local.getYear();
         return switch (this) {
-            case MICROSECOND, MILLISECOND, SECOND -> Math.floorMod(micros, Timestamps.MINUTE);
-            case MINUTE -> local.getMinute();
-            case HOUR -> local.getHour();
-            case DAY -> local.getDayOfMonth();
-            case WEEK -> local.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
-            case MONTH -> local.getMonthValue();
-            case QUARTER -> local.get(IsoFields.QUARTER_OF_YEAR);
-            case YEAR -> withoutZero(year);
-            case DECADE -> Math.floorDiv(year, 10);
-            case CENTURY -> withoutZero(Math.ceilDiv(year, 100));
-            case MILLENNIUM -> withoutZero(Math.ceilDiv(year, 1000));
-            case DOW -> local.getDayOfWeek().getValue() % 7;
-            case ISODOW -> local.getDayOfWeek().getValue();
-            case DOY -> local.getDayOfYear();
-            case ISOYEAR -> withoutZero(local.get(IsoFields.WEEK_BASED_YEAR));
-            case EPOCH -> micros;
-        };
-    }
+case MICROSECOND, MILLISECOND, SECOND -> Math.floorMod(micros, Timestamps.MINUTE);
+case MINUTE -> Math.floorMod(micros, Timestamps.HOUR) / Timestamps.MINUTE;
+case HOUR -> Math.floorMod(micros, Timestamps.DAY) / Timestamps.HOUR;
+case DOW -> (daysSinceMonday(micros) + 1) % 7;
+case ISODOW -> daysSinceMonday(micros) + 1;
+case EPOCH -> micros;
+default -> read(LocalDate.ofEpochDay(Timestamps.day(micros)));
+};
+}
+
+private long read(LocalDate date) {
+int year = date.getYear();
+return switch (this) {
+case DAY -> date.getDayOfMonth();
+case WEEK -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+case MONTH -> date.getMonthValue();
+case QUARTER -> Math.ceilDiv(date.getMonthValue(), 3);
+case YEAR -> withoutZero(year);
+case DECADE -> Math.floorDiv(year, 10);
+case CENTURY -> withoutZero(Math.ceilDiv(year, 100));
+case MILLENNIUM -> withoutZero(Math.ceilDiv(year, 1000));
+case DOY -> date.getDayOfYear();
+case ISOYEAR -> withoutZero(date.get(IsoFields.WEEK_BASED_YEAR));
+default -> throw notFor("date");
+};
+}
 
     public long read(Interval value) {
         int years = value.months() / 12;
@@ -156,25 +164,20 @@ public enum TimeField {
         if (!Timestamps.isFinite(micros)) {
             return micros;
         }
-        if (compareTo(DAY) <= 0) {
-            return micros - Math.floorMod(micros, longest);
-        }
-        LocalDate date = Timestamps.local(micros).toLocalDate();
-        LocalDate start = switch (this) {
-            case WEEK -> date.with(DayOfWeek.MONDAY);
-            case MONTH -> date.withDayOfMonth(1);
-            case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
-            case YEAR, DECADE -> LocalDate.of(Math.floorDiv(date.getYear(), years()) * years(), 1, 1);
-            case CENTURY, MILLENNIUM -> LocalDate.of((Math.ceilDiv(date.getYear(), years()) - 1) * years() + 1, 1, 1);
-            default -> throw notUnit();
-        };
-        return Timestamps.micros(start.atStartOfDay());
-    }
+        // A constant divisor is several times as fast.
+return switch (this) {
+case MICROSECOND, MILLISECOND, SECOND, MINUTE -> micros - Math.floorMod(micros, longest);
+case HOUR -> micros - Math.floorMod(micros, Timestamps.HOUR);
+case DAY -> micros - Math.floorMod(micros, Timestamps.DAY);
+case WEEK -> (Timestamps.day(micros) - daysSinceMonday(micros)) * Timestamps.DAY;
+default -> firstDay(LocalDate.ofEpochDay(Timestamps.day(micros))).toEpochDay() * Timestamps.DAY;
+};
+}
 
     /** Within a day the instant keeps its offset, which matters in the hour that a clock repeats. */
-    public long truncate(long instant, String zone) {
-        long local = Timestamps.toLocal(instant, zone);
-        return isWithinDay() ? instant - (local - truncate(local)) : Timestamps.toInstant(truncate(local), zone);
+    public long truncate(long instant, WallClock clock) {
+        long local = clock.toLocal(instant);
+        return isWithinDay() ? instant - (local - truncate(local)) : clock.toInstant(truncate(local));
     }
 
     public Interval truncate(Interval value) {
@@ -191,7 +194,22 @@ public enum TimeField {
         return new Interval(value.months() - value.months() % months, this == DAY ? value.days() : 0, 0);
     }
 
-    public PgException notFor(String type) {
+    private LocalDate firstDay(LocalDate date) {
+return switch (this) {
+            case MONTH -> date.withDayOfMonth(1);
+            case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
+            case YEAR, DECADE -> LocalDate.of(Math.floorDiv(date.getYear(), years()) * years(), 1, 1);
+            case CENTURY, MILLENNIUM -> LocalDate.of((Math.ceilDiv(date.getYear(), years()) - 1) * years() + 1, 1, 1);
+            default -> throw notUnit();
+        };
+}
+
+/** 1970 began on a Thursday. */
+private static long daysSinceMonday(long micros) {
+return Math.floorMod(Timestamps.day(micros) + 3, 7);
+}
+
+public PgException notFor(String type) {
         return new PgException(SqlState.FEATURE_NOT_SUPPORTED, "unit \"" + this + "\" not supported for type " + type);
     }
 

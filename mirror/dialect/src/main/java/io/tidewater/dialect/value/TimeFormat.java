@@ -104,7 +104,7 @@ public record TimeFormat(List<Part> parts) {
         if (!Timestamps.isFinite(micros) || parts.isEmpty()) {
             return null;
         }
-        long local = zone == null ? micros : Timestamps.toLocal(micros, zone);
+        long local = zone == null ? micros : Timestamps.clock(zone).toLocal(micros);
         LocalDate date = Timestamps.local(local).toLocalDate();
         return join(part -> {
             String text = clock(part, Math.floorMod(local, Timestamps.DAY));

@@ -35,7 +35,7 @@ public final class TimeReader {
         TimeReader reader = read(text, pattern);
         if (!reader.fields.containsKey("TZH")) {
             reader.require(!reader.fields.containsKey("TZM"));
-            return Timestamps.toInstant(reader.result(), zone);
+            return Timestamps.clock(zone).toInstant(reader.result());
         }
         return reader.result()
                 - reader.get("sign") * (reader.get("TZH") * Timestamps.HOUR + reader.get("TZM") * Timestamps.MINUTE);

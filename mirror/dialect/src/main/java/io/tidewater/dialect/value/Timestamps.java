@@ -1,5 +1,7 @@
 package io.tidewater.dialect.value;
 
+import io.tidewater.pgsql.codec.WallClock;
+
 import com.google.common.math.LongMath;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -31,7 +33,9 @@ public final class Timestamps {
     private static final long EARLIEST = FIRST_DAY * DAY;
     private static final long END_SINCE_2000 = 9_223_371_331_200_000_000L;
 
-    /** It is asked for each row, and there are only so many zones and offsets. */
+    private static final WallClock UTC = new WallClock(ZoneOffset.UTC);
+
+/** It is asked for each row, and there are only so many zones and offsets. */
     private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
 
     /** What PostgreSQL may know and the mirror does not: POSIX rules, distant offsets, and a few files. */
@@ -130,30 +134,26 @@ public final class Timestamps {
         return ZoneOffset.ofTotalSeconds((int) (offset.micros() / SECOND)).getId();
     }
 
-    public static long toLocal(long instant, String zone) {
-        return isFinite(instant) ? DateTimes.toLocal(instant, zone(zone)) : instant;
-    }
+    public static WallClock clock(String zone) {
+return new WallClock(zone(zone));
+}
 
-    public static long toInstant(long local, String zone) {
-        return isFinite(local) ? DateTimes.toInstant(local, zone(zone)) : local;
-    }
-
-    public static long plus(long micros, Interval span) {
-        return plus(micros, span, "Z");
-    }
+public static long plus(long micros, Interval span) {
+return plus(micros, span, UTC);
+}
 
     /** Months and days move the wall clock, each in turn, and the rest is elapsed time. */
-    public static long plus(long instant, Interval span, String zone) {
+    public static long plus(long instant, Interval span, WallClock clock) {
         if (!isFinite(instant)) {
             return instant;
         }
         long moved = instant;
         if (span.months() != 0) {
-            moved = toInstant(micros(local(toLocal(moved, zone)).plusMonths(span.months())), zone);
+            moved = clock.toInstant(micros(local(clock.toLocal(moved)).plusMonths(span.months())));
             checked(moved);
         }
         if (span.days() != 0) {
-            moved = toInstant(Math.addExact(toLocal(moved, zone), Math.multiplyExact(span.days(), DAY)), zone);
+            moved = clock.toInstant(Math.addExact(clock.toLocal(moved), Math.multiplyExact(span.days(), DAY)));
             checked(moved);
         }
         return later(moved, span.micros());

@@ -23,7 +23,7 @@ public final class ValueRange {
             case INT8 -> whole(value);
             case FLOAT4 -> (double) ((Number) value).floatValue();
             case FLOAT8 -> ((Number) value).doubleValue();
-            case NUMERIC -> numeric(value instanceof Long whole ? BigDecimal.valueOf(whole) : (Number) value, type);
+            case NUMERIC -> numeric(number(value), type);
             case DATE -> Timestamps.ofDay(Timestamps.day(Timestamps.checked((Long) value)));
             case TIMESTAMP, TIMESTAMPTZ -> Timestamps.checked((Long) value);
             default -> value;
@@ -41,13 +41,22 @@ public final class ValueRange {
     private static long whole(Object value) {
         return switch (value) {
             case Boolean truth -> truth ? 1 : 0;
+case String digits -> Long.parseLong(digits);
             case BigDecimal exact -> exact.setScale(0, RoundingMode.HALF_UP).longValueExact();
             case Double number -> DoubleMath.roundToLong(number, RoundingMode.HALF_EVEN);
             default -> ((Number) value).longValue();
         };
     }
 
-    private static long within(long value, long min, long max) {
+    private static Number number(Object value) {
+return switch (value) {
+case Long whole -> BigDecimal.valueOf(whole);
+case String printed -> Numerics.parse(printed);
+default -> (Number) value;
+};
+}
+
+private static long within(long value, long min, long max) {
         if (value < min || value > max) {
             throw new ArithmeticException();
         }

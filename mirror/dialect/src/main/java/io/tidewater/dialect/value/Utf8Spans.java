@@ -1,0 +1,170 @@
+package io.tidewater.dialect.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidewater.base.Work;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+
+/** String functions on UTF-8 where it lies, in {@code data[from..to)}. Positions count code points from 1. */
+public final class Utf8Spans {
+    /** Comparing so many bytes is not worth a note to the {@link Work}. */
+    static final int SHORT = 32;
+
+    /** Gives a number, a truth as 1 or 0, or a {@link #span}. */
+    public interface Reader {
+        long read(byte[] data, int from, int to);
+    }
+
+    private Utf8Spans() {}
+
+    /** A range of bytes as one long. */
+    public static long span(int start, int end) {
+        return (long) start << Integer.SIZE | end;
+    }
+
+    public static int start(long span) {
+        return (int) (span >>> Integer.SIZE);
+    }
+
+    public static int end(long span) {
+        return (int) span;
+    }
+
+    public static String part(String text, Reader cutter) {
+        byte[] bytes = text.getBytes(UTF_8);
+        long span = cutter.read(bytes, 0, bytes.length);
+        return new String(bytes, start(span), end(span) - start(span), UTF_8);
+    }
+
+    public static long length(byte[] data, int from, int to) {
+        int length = 0;
+        for (int at = from; at < to; at++) {
+            length += continues(data[at]) ? 0 : 1;
+        }
+        return length;
+    }
+
+    public static Reader startsWith(byte[] prefix) {
+        return (data, from, to) -> to - from >= prefix.length && standsAt(prefix, data, from) ? 1 : 0;
+    }
+
+    /** The position of a part, or 0. */
+    public static Reader position(byte[] part) {
+        return (data, from, to) -> {
+            int found = find(part, data, from, to);
+            return found < 0 ? 0 : 1 + length(data, from, found);
+        };
+    }
+
+    /** The characters from position {@code first} to before {@code after}, as far as the text has them. */
+    public static Reader slice(long first, long after) {
+        long skipped = Math.max(first - 1, 0);
+        return (data, from, to) -> {
+            int start = skip(skipped, data, from, to);
+            return span(start, skip(after - 1 - skipped, data, start, to));
+        };
+    }
+
+    public static Reader substring(long first, long count) {
+        if (count < 0) {
+            throw Texts.negativeLength();
+        }
+        return slice(first, first + count);
+    }
+
+    /** A negative count says how many to leave out. */
+    public static Reader left(long count) {
+        return (data, from, to) -> span(from, skip(count < 0 ? length(data, from, to) + count : count, data, from, to));
+    }
+
+    /** PostgreSQL's negation of the least integer overflows, so that leaves nothing out. */
+    public static Reader right(int count) {
+        return (data, from, to) -> span(skip(count < 0 ? -count : length(data, from, to) - count, data, from, to), to);
+    }
+
+    public static long withoutLeadingSpaces(byte[] data, int from, int to) {
+        int start = from;
+        while (start < to && data[start] == ' ') {
+            start++;
+        }
+        return span(start, to);
+    }
+
+    public static long withoutTrailingSpaces(byte[] data, int from, int to) {
+        int end = to;
+        while (end > from && data[end - 1] == ' ') {
+            end--;
+        }
+        return span(from, end);
+    }
+
+    /** A negative position counts from the last part. */
+    public static Reader splitPart(byte[] separator, long position) {
+        if (position == 0) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
+        } else if (separator.length == 0) {
+            return (_, from, to) -> span(from, Math.abs(position) == 1 ? to : from);
+        }
+        return (data, from, to) -> {
+            long before = position > 0 ? position - 1 : count(separator, data, from, to) + 1 + position;
+            int start = before < 0 ? to : from;
+            for (long skipped = 0; skipped < before && start < to; skipped++) {
+                int found = find(separator, data, start, to);
+                start = found < 0 ? to : found + separator.length;
+            }
+            int end = find(separator, data, start, to);
+            return span(start, end < 0 ? to : end);
+        };
+    }
+
+    private static long count(byte[] part, byte[] data, int from, int to) {
+        long count = 0;
+        for (int at = find(part, data, from, to); at >= 0; at = find(part, data, at + part.length, to)) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Where a part first begins, or -1. */
+    static int find(byte[] part, byte[] data, int from, int to) {
+        if (part.length == 0) {
+            return from;
+        }
+        for (int at = from; at <= to - part.length; at++) {
+            if (data[at] == part[0] && standsAt(part, data, at)) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    /** A search can take the product of the two lengths, so it must be possible to stop it. */
+    private static boolean standsAt(byte[] part, byte[] data, int at) {
+        int same = 0;
+        while (same < part.length && data[at + same] == part[same]) {
+            same++;
+        }
+        if (same > SHORT) {
+            Work.step(same);
+        }
+        return same == part.length;
+    }
+
+    /** The place after so many characters, or the end. */
+    static int skip(long characters, byte[] data, int from, int to) {
+        if (characters >= to - from) {
+            return to;
+        }
+        int at = from;
+        for (long skipped = 0; skipped < characters && at < to; skipped++) {
+            do {
+                at++;
+            } while (at < to && continues(data[at]));
+        }
+        return at;
+    }
+
+    private static boolean continues(byte next) {
+        return (next & 0xc0) == 0x80;
+    }
+}
