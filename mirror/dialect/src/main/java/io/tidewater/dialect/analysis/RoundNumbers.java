@@ -1,21 +1,20 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.Operation.Trait;
-import io.tidewater.dialect.value.Intervals;
-import io.tidewater.pgsql.codec.Interval;
-
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Query.SetOperator;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Intervals;
+import io.tidewater.pgsql.codec.Interval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,9 +28,15 @@ import java.util.stream.Stream;
  * less n months, and all of those are equal.
  */
 final class RoundNumbers {
-    private static final Operation FIRST = Operation.sql("first_round", "INTERVAL '0 days'").computedBy(_ -> new Interval(0, 0, 0)).with(Trait.LATE);
-    private static final Operation NEXT = Operation.sql("next_round", "($0 + INTERVAL '-1 month 30 days')").computedBy(a -> Intervals.add((Interval) a.value(0), new Interval(-1, 30, 0))).with(Trait.LATE);
-    private static final Operation DAYS = Operation.sql("round_days", "day($0)").computedBy(a -> ((Interval) a.value(0)).days()).with(Trait.LATE);
+    private static final Operation FIRST = Operation.sql("first_round", "INTERVAL '0 days'")
+            .computedBy(_ -> new Interval(0, 0, 0))
+            .with(Trait.LATE);
+    private static final Operation NEXT = Operation.sql("next_round", "($0 + INTERVAL '-1 month 30 days')")
+            .computedBy(a -> Intervals.add((Interval) a.value(0), new Interval(-1, 30, 0)))
+            .with(Trait.LATE);
+    private static final Operation DAYS = Operation.sql("round_days", "day($0)")
+            .computedBy(a -> ((Interval) a.value(0)).days())
+            .with(Trait.LATE);
 
     private final Slot round = new Slot(SqlType.INTERVAL);
     private final Plan.Select start;

@@ -1,6 +1,5 @@
 package io.tidewater.dialect.duckdb;
 
-import io.tidewater.base.Environment;
 import io.tidewater.dialect.JavaFunction;
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.collation.Leaders;
@@ -10,8 +9,6 @@ import io.tidewater.dialect.function.TimeFunctions;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.pgsql.PgException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

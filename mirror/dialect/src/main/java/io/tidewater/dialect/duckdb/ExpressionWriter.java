@@ -246,11 +246,9 @@ final class ExpressionWriter {
                 : "list_transform([%s], lambda l: %s)[1]".formatted(sql, SORT_KEY.formatted("l"));
     }
 
-    /** PostgreSQL then computes none of the other arguments. Outer values stay, or a subquery would run even for no row. */
+    /** Outer values stay, or a subquery would run even for no row. */
     private boolean isAlwaysNull(Call call) {
-        return call.operation().canCompute()
-                && !call.operation().has(Trait.LENIENT)
-                && call.children().stream().anyMatch(Expr::isNull)
+        return call.isAlwaysNull()
                 && !Core.returnsSet(call)
                 && call.slots().stream().noneMatch(plans::isOuter);
     }

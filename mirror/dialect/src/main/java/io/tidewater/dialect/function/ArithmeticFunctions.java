@@ -1,23 +1,21 @@
 package io.tidewater.dialect.function;
 
+import com.google.common.base.Splitter;
+import com.google.common.math.LongMath;
+import io.tidewater.dialect.duckdb.EngineErrors;
+import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.PrimitiveBody.OfDouble;
 import io.tidewater.dialect.plan.PrimitiveBody.OfDoubles;
 import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
 import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
 import io.tidewater.dialect.value.CMath;
-import java.util.concurrent.ThreadLocalRandom;
-
-import com.google.common.base.Splitter;
-import com.google.common.math.LongMath;
-import io.tidewater.dialect.duckdb.EngineErrors;
-import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Transcendentals;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
 
 /** Operators and functions on integers and floats. */
@@ -39,14 +37,8 @@ final class ArithmeticFunctions {
     /** Written as operators, they would let the engine move constants across a comparison, and so miss overflows. */
     private static void integers(FunctionTable table) {
         table.scalar("+(T, T) T").over(INTEGERS).fast("add($0, $1)").ofLongs(Math::addExact);
-        table.scalar("-(T, T) T")
-                .over(INTEGERS)
-                .fast("subtract($0, $1)")
-                .ofLongs(Math::subtractExact);
-        table.scalar("*(T, T) T")
-                .over(INTEGERS)
-                .fast("multiply($0, $1)")
-                .ofLongs(Math::multiplyExact);
+        table.scalar("-(T, T) T").over(INTEGERS).fast("subtract($0, $1)").ofLongs(Math::subtractExact);
+        table.scalar("*(T, T) T").over(INTEGERS).fast("multiply($0, $1)").ofLongs(Math::multiplyExact);
         table.scalar("/(T, T) T")
                 .over(INTEGERS)
                 .fast(ZERO_DIVISOR + " ELSE $0 // $1 END")
@@ -117,7 +109,8 @@ final class ArithmeticFunctions {
         table.scalar("floor(float8) float8").fast("floor($0)").ofDouble(Math::floor);
         table.scalar("ceil ceiling(float8) float8").fast("ceil($0)").ofDouble(Math::ceil);
         table.scalar("trunc(float8) float8").both("trunc($0)", new OfDouble(a -> a < 0 ? Math.ceil(a) : Math.floor(a)));
-        table.scalar("sign(float8) float8").both("CAST(sign($0) AS DOUBLE)", new OfDouble(a -> a > 0 ? 1 : a < 0 ? -1 : 0));
+        table.scalar("sign(float8) float8")
+                .both("CAST(sign($0) AS DOUBLE)", new OfDouble(a -> a > 0 ? 1 : a < 0 ? -1 : 0));
         table.scalar("sqrt |/(float8) float8")
                 .fast("sqrt(CASE WHEN $0 < 0 THEN " + EngineErrors.raise(Transcendentals.negativeRoot())
                         + " ELSE $0 END)")
@@ -149,34 +142,40 @@ final class ArithmeticFunctions {
         }
         table.scalar("degrees(float8)").as("$1 / (pi() / 180)");
         table.scalar("radians(float8)").as("$1 * (pi() / 180)");
-        table.scalar("cot(float8) float8").both("(1 / tan($0))", new OfDouble(upTo(Double.MAX_VALUE, "tan").andThen(tangent -> 1 / tangent)));
-for (String name : List.of("sin", "cos", "tan")) {
-table.scalar(name + "(float8) float8").both(name + "($0)", new OfDouble(upTo(Double.MAX_VALUE, name)));
-}
+        table.scalar("cot(float8) float8")
+                .both(
+                        "(1 / tan($0))",
+                        new OfDouble(upTo(Double.MAX_VALUE, "tan").andThen(tangent -> 1 / tangent)));
+        for (String name : List.of("sin", "cos", "tan")) {
+            table.scalar(name + "(float8) float8").both(name + "($0)", new OfDouble(upTo(Double.MAX_VALUE, name)));
+        }
         for (String name : List.of("cbrt", "atan", "sinh", "cosh", "tanh")) {
             table.scalar(name + "(float8) float8").both(name + "($0)", new OfDouble(CMath.unary(name)));
         }
         for (String name : List.of("asin", "acos")) {
             table.scalar(name + "(float8) float8")
-                    .both(name + "(CASE WHEN abs($0) > 1 AND NOT isnan($0) THEN "
-                            + EngineErrors.raise(outOfRange("input")) + " ELSE $0 END)", new OfDouble(upTo(1, name)));
+                    .both(
+                            name + "(CASE WHEN abs($0) > 1 AND NOT isnan($0) THEN "
+                                    + EngineErrors.raise(outOfRange("input")) + " ELSE $0 END)",
+                            new OfDouble(upTo(1, name)));
         }
         table.scalar("atan2(float8, float8) float8").both("atan2($0, $1)", new OfDoubles(CMath.binary("atan2")));
         table.scalar("pi() float8").both("pi()", _ -> Math.PI);
-        table.scalar("random() float8").both("random()", _ -> ThreadLocalRandom.current().nextDouble(), Trait.VOLATILE);
+        table.scalar("random() float8")
+                .both("random()", _ -> ThreadLocalRandom.current().nextDouble(), Trait.VOLATILE);
     }
 
     /** A function of the C library whose argument may lie no further from zero. */
-private static DoubleUnaryOperator upTo(double limit, String name) {
-return CMath.unary(name).compose(value -> {
-if (Math.abs(value) > limit) {
-throw outOfRange("input");
-}
-return value;
-});
-}
+    private static DoubleUnaryOperator upTo(double limit, String name) {
+        return CMath.unary(name).compose(value -> {
+            if (Math.abs(value) > limit) {
+                throw outOfRange("input");
+            }
+            return value;
+        });
+    }
 
-/** The result, unless it overflowed from finite operands or underflowed to a zero that it cannot be. */
+    /** The result, unless it overflowed from finite operands or underflowed to a zero that it cannot be. */
     static double checked(double result, boolean canBeZero, double left, double right) {
         if (Double.isInfinite(result) && !Double.isInfinite(left) && !Double.isInfinite(right)) {
             throw outOfRange("overflow");

@@ -1,11 +1,6 @@
 package io.tidewater.dialect.function;
 
 import com.google.common.primitives.Longs;
-import io.tidewater.dialect.plan.Operation.Trait;
-import io.tidewater.dialect.value.ArrayValues;
-import io.tidewater.pgsql.codec.WallClock;
-import java.util.stream.LongStream;
-
 import io.tidewater.base.Work;
 import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Call;
@@ -13,8 +8,10 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlType.Start;
+import io.tidewater.dialect.value.ArrayValues;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.Numerics;
@@ -23,9 +20,11 @@ import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Interval;
+import io.tidewater.pgsql.codec.WallClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Functions on arrays of one dimension, and those that return sets. */
@@ -33,8 +32,10 @@ public final class ArrayFunctions {
     /** A series is built whole, outside the engine's memory limit, unless it is of integers and stands in FROM. */
     private static final int MAX_SERIES = 2_000_000;
 
-    private static final Operation ELEMENT =
-            Operation.sql("element", "CAST(list_extract($0, CASE WHEN $1 > 0 THEN $1 END) AS $T)").computedBy(a -> ArrayValues.element(a.list(0), a.whole(1))).with(Trait.LATE);
+    private static final Operation ELEMENT = Operation.sql(
+                    "element", "CAST(list_extract($0, CASE WHEN $1 > 0 THEN $1 END) AS $T)")
+            .computedBy(a -> ArrayValues.element(a.list(0), a.whole(1)))
+            .with(Trait.LATE);
 
     private ArrayFunctions() {}
 
@@ -114,7 +115,10 @@ public final class ArrayFunctions {
         table.scalar("#slice(E[], int4, int4)")
                 .by(site -> site.call("#between", site.at(0), fromOne(site, 1), fromOne(site, 2)));
         table.scalar("#between(E[], int8, int8) E[]")
-                .both("list_slice($0, CASE WHEN $1 < 1 THEN 1 ELSE $1 END, CASE WHEN $2 < 0 THEN 0 ELSE $2 END)", a -> ArrayValues.between(a.list(0), a.whole(1), a.whole(2)), Trait.LATE);
+                .both(
+                        "list_slice($0, CASE WHEN $1 < 1 THEN 1 ELSE $1 END, CASE WHEN $2 < 0 THEN 0 ELSE $2 END)",
+                        a -> ArrayValues.between(a.list(0), a.whole(1), a.whole(2)),
+                        Trait.LATE);
         table.scalar("cardinality(E[]) int4").fast("CAST(len($0) AS INTEGER)").java((List<?> array) -> array.size());
         // The array is read for any dimension, since that is what refuses one that has several.
         table.scalar("array_length(E[], int4)")
@@ -135,13 +139,22 @@ public final class ArrayFunctions {
                     : startingAt(Start.EITHER, both);
         });
         table.scalar("#concatenated(E[], E[]) E[]")
-                .both("CASE WHEN $0 IS NOT NULL OR $1 IS NOT NULL THEN list_concat($0, $1) END", a -> ArrayValues.concatenate((List<?>) a.get(0), (List<?>) a.get(1)), Trait.LATE, Trait.LENIENT);
+                .both(
+                        "CASE WHEN $0 IS NOT NULL OR $1 IS NOT NULL THEN list_concat($0, $1) END",
+                        a -> ArrayValues.concatenate((List<?>) a.get(0), (List<?>) a.get(1)),
+                        Trait.LATE,
+                        Trait.LENIENT);
         table.scalar("|| array_append(E[], E)").as("$1 || ARRAY[$2]");
         table.scalar("|| array_prepend(E, E[])").as("ARRAY[$1] || $2");
         table.scalar("array_position(E[], E)")
                 .by(site -> site.inline(
                         "\"#position\"($1, $2) - 1 + \"#first\"($3)", key(site, 0), keyOfElement(site), site.at(0)));
-        table.scalar("#position(any, any) int4").both("list_position($0, $1)", a -> a.get(0) instanceof List<?> array ? ArrayValues.position(array, a.get(1)) : null, Trait.LATE, Trait.LENIENT);
+        table.scalar("#position(any, any) int4")
+                .both(
+                        "list_position($0, $1)",
+                        a -> a.get(0) instanceof List<?> array ? ArrayValues.position(array, a.get(1)) : null,
+                        Trait.LATE,
+                        Trait.LENIENT);
         table.scalar("array_remove(E[], E)")
                 .by(site -> startingAs(
                         site.at(0),
@@ -168,15 +181,23 @@ public final class ArrayFunctions {
                                 each -> Core.not(Comparisons.isDistinct(site.functions(), each, site.at(1)))),
                         site.call("#first", site.at(0))));
         table.scalar("#places(bool[], int4) int4[]")
-                .both("CAST(%s AS INTEGER[])".formatted(where("range($1, $1 + len($0))", "$0")), a -> ArrayValues.places(a.list(0), a.whole(1)), Trait.LATE);
+                .both(
+                        "CAST(%s AS INTEGER[])".formatted(where("range($1, $1 + len($0))", "$0")),
+                        a -> ArrayValues.places(a.list(0), a.whole(1)),
+                        Trait.LATE);
         table.scalar("array_dims(E[])").as("'[' || array_lower($1, 1) || ':' || array_upper($1, 1) || ']'");
-        table.scalar("#where(E[], bool[]) E[]").both(where("$0", "$1"), a -> ArrayValues.where(a.list(0), a.list(1)), Trait.LATE);
+        table.scalar("#where(E[], bool[]) E[]")
+                .both(where("$0", "$1"), a -> ArrayValues.where(a.list(0), a.list(1)), Trait.LATE);
         table.scalar("@>(E[], E[])").by(site -> site.call("#has_all", key(site, 0), key(site, 1)));
         table.scalar("<@(E[], E[])").as("$2 @> $1");
         table.scalar("&&(E[], E[])").by(site -> site.call("#has_any", key(site, 0), key(site, 1)));
         table.scalar("#has_all(any, any) bool")
-                .both("CASE WHEN $0 IS NOT NULL THEN list_has_all($0, $1) AND list_count($1) = len($1) END", a -> ArrayValues.hasAll(a.list(0), a.list(1)), Trait.LATE);
-        table.scalar("#has_any(any, any) bool").both("list_has_any($0, $1)", a -> ArrayValues.hasAny(a.list(0), a.list(1)), Trait.LATE);
+                .both(
+                        "CASE WHEN $0 IS NOT NULL THEN list_has_all($0, $1) AND list_count($1) = len($1) END",
+                        a -> ArrayValues.hasAll(a.list(0), a.list(1)),
+                        Trait.LATE);
+        table.scalar("#has_any(any, any) bool")
+                .both("list_has_any($0, $1)", a -> ArrayValues.hasAny(a.list(0), a.list(1)), Trait.LATE);
         table.scalar("array_to_string(E[], text)")
                 .by(site -> site.call("#join", printed(site, UnaryOperator.identity()), site.at(1)));
         table.scalar("array_to_string(E[], text, text)")
@@ -211,8 +232,11 @@ public final class ArrayFunctions {
         });
         table.scalar("#step(int8) int8").java((Long step) -> checkedStep(step));
         table.scalar("#integers(int8, int8, int8) int8[]")
-                .both("generate_series($0, CASE WHEN ($1 - $0) // $2 > " + MAX_SERIES + " THEN "
-                        + EngineErrors.raise(tooLong()) + " ELSE $1 END, $2)", a -> integers(a.whole(0), a.whole(1), a.whole(2)), Trait.LATE);
+                .both(
+                        "generate_series($0, CASE WHEN ($1 - $0) // $2 > " + MAX_SERIES + " THEN "
+                                + EngineErrors.raise(tooLong()) + " ELSE $1 END, $2)",
+                        a -> integers(a.whole(0), a.whole(1), a.whole(2)),
+                        Trait.LATE);
         table.scalar("generate_series(numeric, numeric, numeric)").as("unnest(\"#numerics\"($1, $2, $3))::numeric");
         table.scalar("#numerics(numeric, numeric, numeric) text[]").java((Number first, Number last, Number step) -> {
             long direction = checkedStep(Numerics.finite(step).signum());
@@ -237,7 +261,8 @@ public final class ArrayFunctions {
                                     at -> Timestamps.plus(at, step, clock))
                             .map(String::valueOf));
                 });
-        table.scalar("#of_micros(text) timestamp").both("make_timestamp(CAST($0 AS BIGINT))", a -> Long.valueOf(a.text(0)), Trait.LATE);
+        table.scalar("#of_micros(text) timestamp")
+                .both("make_timestamp(CAST($0 AS BIGINT))", a -> Long.valueOf(a.text(0)), Trait.LATE);
     }
 
     /** The first, last and step of a call of {@code generate_series} on integers; empty for any other expression. */
@@ -260,18 +285,19 @@ public final class ArrayFunctions {
     }
 
     private static List<Long> integers(long first, long last, long step) {
-if (Long.compare(first, last) == Long.signum(step)) {
-return List.of();
-}
-long steps = Long.divideUnsigned(step > 0 ? last - first : first - last, Math.abs(step));
-if (Long.compareUnsigned(steps, MAX_SERIES) > 0) {
-throw tooLong();
-}
-Work.charge(Long.BYTES * steps);
-return Longs.asList(LongStream.rangeClosed(0, steps).map(i -> first + i * step).toArray());
-}
+        if (Long.compare(first, last) == Long.signum(step)) {
+            return List.of();
+        }
+        long steps = Long.divideUnsigned(step > 0 ? last - first : first - last, Math.abs(step));
+        if (Long.compareUnsigned(steps, MAX_SERIES) > 0) {
+            throw tooLong();
+        }
+        Work.charge(Long.BYTES * steps);
+        return Longs.asList(
+                LongStream.rangeClosed(0, steps).map(i -> first + i * step).toArray());
+    }
 
-private static List<String> series(Stream<String> values) {
+    private static List<String> series(Stream<String> values) {
         List<String> all = new ArrayList<>();
         values.limit(MAX_SERIES + 1).forEach(value -> {
             Work.charge(Footprint.of(value));

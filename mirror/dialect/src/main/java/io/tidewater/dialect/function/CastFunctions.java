@@ -1,10 +1,9 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
-import io.tidewater.dialect.plan.PrimitiveBody.Same;
-
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.JsonValue;
@@ -51,7 +50,8 @@ final class CastFunctions {
                 .drifting(Timestamps.DAY, 0)
                 .javaOfAll(new Same());
         table.scalar("#time(timestamp) time")
-                .javaOfAll(OfLong.orNull(micros -> Timestamps.isFinite(micros) ? Math.floorMod(micros, Timestamps.DAY) : OfLong.NONE));
+                .javaOfAll(OfLong.orNull(
+                        micros -> Timestamps.isFinite(micros) ? Math.floorMod(micros, Timestamps.DAY) : OfLong.NONE));
         table.scalar("#time_to_interval(time) interval")
                 .fast("to_microseconds($0)")
                 .java((Long micros) -> new Interval(0, 0, micros));

@@ -1,13 +1,12 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.Same;
-
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;

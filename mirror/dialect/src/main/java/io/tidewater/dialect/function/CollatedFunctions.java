@@ -1,7 +1,5 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.Casing;
-
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.collation.Leaders;
@@ -10,6 +8,7 @@ import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.PrimitiveBody.Casing;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.dialect.value.Regex;
@@ -44,10 +43,8 @@ public final class CollatedFunctions {
                         find(collation).compare(left, right));
         table.scalar("#jsonb_order(jsonb, text) text")
                 .java((String json, String collation) -> JsonValue.parse(json).orderKey(text -> key(text, collation)));
-        table.scalar("#lower(text, text) text")
-                .javaOfAll(new Casing(false));
-        table.scalar("#upper(text, text) text")
-                .javaOfAll(new Casing(true));
+        table.scalar("#lower(text, text) text").javaOfAll(new Casing(false));
+        table.scalar("#upper(text, text) text").javaOfAll(new Casing(true));
         table.scalar("#initcap(text, text) text")
                 .java((String text, String collation) -> find(collation).initcap(text));
         table.scalar("#engine_lower(text) text")

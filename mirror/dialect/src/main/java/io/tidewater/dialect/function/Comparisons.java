@@ -1,10 +1,5 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.Extreme;
-import io.tidewater.dialect.plan.PrimitiveBody.Same;
-import io.tidewater.dialect.value.ArrayValues;
-import io.tidewater.dialect.value.RowKeys;
-
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
@@ -12,10 +7,13 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.PrimitiveBody.Extreme;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.dialect.value.ValueOrder;
+import io.tidewater.dialect.value.ArrayValues;
+import io.tidewater.dialect.value.RowKeys;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.type.PrintedType;
@@ -35,14 +33,18 @@ import java.util.stream.Stream;
 public final class Comparisons {
     private static final Operation EXTREME_HIGH = extreme("greatest", 1);
     private static final Operation EXTREME_LOW = extreme("least", -1);
-    private static final Operation SOME =
-            Operation.sql("some", "CASE WHEN list_bool_or($0) THEN true WHEN list_count($0) = len($0) THEN false END").computedBy(a -> ArrayValues.anyTrue(a.list(0))).with(Operation.Trait.LATE);
+    private static final Operation SOME = Operation.sql(
+                    "some", "CASE WHEN list_bool_or($0) THEN true WHEN list_count($0) = len($0) THEN false END")
+            .computedBy(a -> ArrayValues.anyTrue(a.list(0)))
+            .with(Operation.Trait.LATE);
 
     /** The engine would merge two comparisons into a BETWEEN, which it does not have for arrays. */
     private static final Operation APART =
             Operation.sql("apart", Casts.unseen("$0")).computedBy(new Same());
 
-    private static final Operation ROW_KEY = Operation.sql("row_key", "create_sort_key($0, 'ASC NULLS LAST')").computedBy(a -> RowKeys.of(a.value(0))).with(Operation.Trait.LATE);
+    private static final Operation ROW_KEY = Operation.sql("row_key", "create_sort_key($0, 'ASC NULLS LAST')")
+            .computedBy(a -> RowKeys.of(a.value(0)))
+            .with(Operation.Trait.LATE);
 
     /** A "char" over 127 is held as an octal escape, so the longer text is the greater byte. */
     private static final Operation CHAR_KEY = Operation.sql("char_key", "(CAST(length($0) AS VARCHAR) || $0)")
@@ -298,8 +300,6 @@ public final class Comparisons {
     }
 
     private static Operation extreme(String name, int sign) {
-        return Operation.sql(name, name + "($*)")
-                .computedBy(new Extreme(sign))
-                .with(Operation.Trait.LENIENT);
+        return Operation.sql(name, name + "($*)").computedBy(new Extreme(sign)).with(Operation.Trait.LENIENT);
     }
 }

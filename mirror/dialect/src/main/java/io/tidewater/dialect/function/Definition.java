@@ -1,14 +1,5 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.OfDouble;
-import io.tidewater.dialect.plan.PrimitiveBody.OfDoubles;
-import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
-import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
-import java.util.function.DoubleBinaryOperator;
-import java.util.function.DoubleUnaryOperator;
-import java.util.function.LongBinaryOperator;
-import java.util.function.LongUnaryOperator;
-
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.function.Overload.Role;
@@ -16,9 +7,17 @@ import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Drift;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.PrimitiveBody.OfDouble;
+import io.tidewater.dialect.plan.PrimitiveBody.OfDoubles;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import java.util.List;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -85,7 +84,7 @@ final class Definition {
     }
 
     /** For a building block that only DuckDB meets. */
-void sql(String sql, Trait... traits) {
+    void sql(String sql, Trait... traits) {
         template = sql;
         implement(operation -> operation.with(traits));
     }
@@ -97,20 +96,28 @@ void sql(String sql, Trait... traits) {
     }
 
     /** DuckDB computes it by this SQL alone, and Java by the body. */
-void both(String sql, Operation.Body body, Trait... traits) {
-template = sql;
-implement(operation -> operation.computedBy(body).with(traits));
-}
+    void both(String sql, Operation.Body body, Trait... traits) {
+        template = sql;
+        implement(operation -> operation.computedBy(body).with(traits));
+    }
 
-void ofLong(LongUnaryOperator body) { javaOfAll(OfLong.of(body)); }
+    void ofLong(LongUnaryOperator body) {
+        javaOfAll(OfLong.of(body));
+    }
 
-void ofLongs(LongBinaryOperator body) { javaOfAll(new OfLongs(body)); }
+    void ofLongs(LongBinaryOperator body) {
+        javaOfAll(new OfLongs(body));
+    }
 
-void ofDouble(DoubleUnaryOperator body) { javaOfAll(new OfDouble(body)); }
+    void ofDouble(DoubleUnaryOperator body) {
+        javaOfAll(new OfDouble(body));
+    }
 
-void ofDoubles(DoubleBinaryOperator body) { javaOfAll(new OfDoubles(body)); }
+    void ofDoubles(DoubleBinaryOperator body) {
+        javaOfAll(new OfDoubles(body));
+    }
 
-<A> void java(Of1<A> body) {
+    <A> void java(Of1<A> body) {
         javaOfAll(a -> body.apply(typed(a.value(0))));
     }
 

@@ -1,13 +1,12 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.Operation.Trait;
-import io.tidewater.dialect.value.ArrayValues;
-
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.ArrayValues;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -18,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions and operators that look into json and jsonb. */
 final class JsonFunctions {
-    static final Operation ZIP = Operation.sql("zip", "CAST(list_zip($0, $1) AS $T)").computedBy(a -> ArrayValues.zip(a.list(0), a.list(1))).with(Trait.LATE);
+    static final Operation ZIP = Operation.sql("zip", "CAST(list_zip($0, $1) AS $T)")
+            .computedBy(a -> ArrayValues.zip(a.list(0), a.list(1)))
+            .with(Trait.LATE);
 
     private JsonFunctions() {}
 

@@ -1,13 +1,12 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
-import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
-import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
-
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
+import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Buckets;
 import io.tidewater.dialect.value.NumberFormat;
@@ -18,9 +17,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Operators and functions on numerics. None passes through a double. */
@@ -30,10 +27,8 @@ final class NumericFunctions {
     private static final Operation MULTIPLY = exact("CAST($0 * $1 AS $T)", NumericOperator.MULTIPLY);
     private static final Operation NEGATE = exact("(- $0)", NumericOperator.NEGATE);
     static final Operation ABS = exact("abs($0)", NumericOperator.ABS);
-    private static final Operation FLOOR =
-            exact("CAST(floor($0) AS $T)", Rounding.toWhole(RoundingMode.FLOOR));
-    private static final Operation CEILING =
-            exact("CAST(ceil($0) AS $T)", Rounding.toWhole(RoundingMode.CEILING));
+    private static final Operation FLOOR = exact("CAST(floor($0) AS $T)", Rounding.toWhole(RoundingMode.FLOOR));
+    private static final Operation CEILING = exact("CAST(ceil($0) AS $T)", Rounding.toWhole(RoundingMode.CEILING));
 
     private NumericFunctions() {}
 
@@ -52,8 +47,7 @@ final class NumericFunctions {
         table.scalar("round(numeric)").as("round($1, 0)");
         table.scalar("round(numeric, int4)").by(NumericFunctions::round);
         table.scalar("trunc(numeric)").as("trunc($1, 0)");
-        table.scalar("trunc(numeric, int4) numeric")
-                .javaOfAll(Rounding.toGivenScale(RoundingMode.DOWN));
+        table.scalar("trunc(numeric, int4) numeric").javaOfAll(Rounding.toGivenScale(RoundingMode.DOWN));
         table.scalar("floor(numeric)").by(site -> whole(site, FLOOR, RoundingMode.FLOOR));
         table.scalar("ceil ceiling(numeric)").by(site -> whole(site, CEILING, RoundingMode.CEILING));
         table.scalar("scale(numeric) int4").java((Number a) -> a instanceof BigDecimal exact ? exact.scale() : null);
@@ -116,8 +110,7 @@ final class NumericFunctions {
         table.scalar("#abs(numeric) numeric").javaOfAll(NumericOperator.ABS);
         table.scalar("#round(numeric, int4, text) numeric")
                 .javaOfAll(new Rounding(a -> a.whole(1), a -> RoundingMode.valueOf(a.text(2))));
-        table.scalar("#rescale(numeric, int4) numeric")
-                .javaOfAll(NumericOperator.RESCALE);
+        table.scalar("#rescale(numeric, int4) numeric").javaOfAll(NumericOperator.RESCALE);
         table.scalar("#fit(numeric, int4, int4) numeric")
                 .java((Number a, Long precision, Long scale) ->
                         Double.isNaN(a.doubleValue()) ? a : Numerics.fixed(a, precision.intValue(), scale.intValue()));
@@ -200,6 +193,6 @@ final class NumericFunctions {
     }
 
     private static Operation exact(String sql, Operation.Body body) {
-return Operation.sql(sql, sql).computedBy(body);
-}
+        return Operation.sql(sql, sql).computedBy(body);
+    }
 }

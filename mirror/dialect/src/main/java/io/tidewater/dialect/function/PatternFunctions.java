@@ -1,11 +1,10 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
-
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.LikePatterns;
 import io.tidewater.dialect.value.Regex;
@@ -22,7 +21,7 @@ final class PatternFunctions {
 
     private static final TextMeasure LIKE = new TextMeasure(a -> LikePatterns.matcher(a.text(1)), true);
 
-private PatternFunctions() {}
+    private PatternFunctions() {}
 
     static void define(FunctionTable table) {
         table.scalar("~~(T, text)").over(SUBJECTS).by(site -> like(site, subject(site), site.at(1)));
@@ -42,8 +41,7 @@ private PatternFunctions() {}
         table.scalar("like(T, text)").over("text name").as("$1 LIKE $2");
         table.scalar("notlike(T, text)").over("text name").as("$1 NOT LIKE $2");
         table.scalar("#like_escaped(text, text) bool").both("($0 LIKE $1 ESCAPE '\\')", LIKE);
-        table.scalar("#like_deep(text, text) bool")
-                .javaOfAll(LIKE);
+        table.scalar("#like_deep(text, text) bool").javaOfAll(LIKE);
         table.scalar("#is_shallow(text) bool").java((String pattern) -> LikePatterns.isShallow(pattern));
         table.scalar("#complete_pattern(text) text").java((String pattern) -> LikePatterns.complete(pattern));
         table.scalar("#like_prefix(text) text").java((String pattern) -> LikePatterns.prefix(pattern));

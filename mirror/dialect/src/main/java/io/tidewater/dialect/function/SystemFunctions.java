@@ -21,8 +21,8 @@ import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TypeName;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.UUID;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,8 @@ final class SystemFunctions {
                         "-",
                         Expr.integer(site.arguments().size()),
                         site.call("num_nulls", site.arguments().toArray(Expr[]::new))));
-        table.scalar("gen_random_uuid() uuid").both("gen_random_uuid()", _ -> UUID.randomUUID().toString(), Operation.Trait.VOLATILE);
+        table.scalar("gen_random_uuid() uuid")
+                .both("gen_random_uuid()", _ -> UUID.randomUUID().toString(), Operation.Trait.VOLATILE);
 
         table.scalar("format_type(oid, int4)").as("""
         CASE WHEN $1 = 0 THEN '-'

@@ -1,14 +1,13 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.Operation.Trait;
-import io.tidewater.dialect.plan.PrimitiveBody.Same;
-
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Expressions that read a value from PostgreSQL's text for it, and that print it. */
 public final class TextForms {
     /** A value, with the text that it was read from, which a result can then carry untouched. */
-    private static final Operation DECODED = Operation.sql("decoded", "$0").computedBy(new Same()).with(Trait.LATE);
+    private static final Operation DECODED =
+            Operation.sql("decoded", "$0").computedBy(new Same()).with(Trait.LATE);
 
     private static final Map<String, String> RELATIVE_TIMES = Map.of(
             "now", "now()", "today", "current_date", "tomorrow", "current_date + 1", "yesterday", "current_date - 1");

@@ -1,13 +1,6 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.Operation.Trait;
-import io.tidewater.dialect.plan.PrimitiveBody.Concatenation;
-import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
-import io.tidewater.dialect.plan.PrimitiveBody.TextPart;
-import io.tidewater.dialect.value.Utf8Spans;
-
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
@@ -15,8 +8,13 @@ import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.PrimitiveBody.Concatenation;
+import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
+import io.tidewater.dialect.plan.PrimitiveBody.TextPart;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Texts;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -40,7 +38,9 @@ final class TextFunctions {
         table.scalar("length char_length character_length #code_points(text) int4")
                 .fast("CAST(length($0) AS INTEGER)")
                 .javaOfAll(new TextMeasure(_ -> Utf8Spans::length, false));
-        table.scalar("octet_length #utf8_length(T) int4").over("text bpchar").both("CAST(strlen($0) AS INTEGER)", new TextMeasure(_ -> (_, from, to) -> (long) to - from, false));
+        table.scalar("octet_length #utf8_length(T) int4")
+                .over("text bpchar")
+                .both("CAST(strlen($0) AS INTEGER)", new TextMeasure(_ -> (_, from, to) -> (long) to - from, false));
         table.scalar("bit_length(T)").over("text bytea").as("octet_length($1) * 8");
         table.scalar("reverse(text) text")
                 .java((String s) -> new StringBuilder(s).reverse().toString());
@@ -55,7 +55,8 @@ final class TextFunctions {
                 .java((String s, Long length, String fill) -> Texts.pad(s, length, fill, true));
         table.scalar("rpad(text, int4, text) text")
                 .java((String s, Long length, String fill) -> Texts.pad(s, length, fill, false));
-        table.scalar("strpos position(text, text) int4").both("CAST(strpos($0, $1) AS INTEGER)", new TextMeasure(a -> Utf8Spans.position(a.bytes(1)), false));
+        table.scalar("strpos position(text, text) int4")
+                .both("CAST(strpos($0, $1) AS INTEGER)", new TextMeasure(a -> Utf8Spans.position(a.bytes(1)), false));
         table.scalar("starts_with ^@(text, text)")
                 .by(site -> Call.of(Core.STARTS_WITH, SqlType.BOOL, site.arguments()));
         table.scalar("#within_length(text, int4)")
@@ -74,9 +75,7 @@ final class TextFunctions {
 
     private static void joining(FunctionTable table) {
         // Without a cast, DuckDB gives the result no type if an operand is a constant null.
-        table.scalar("||(text, text) text")
-                .fast("CAST($0 || $1 AS VARCHAR)")
-                .javaOfAll(new Concatenation());
+        table.scalar("||(text, text) text").fast("CAST($0 || $1 AS VARCHAR)").javaOfAll(new Concatenation());
         table.scalar("||(text, scalar)").as("$1 || $2::text");
         table.scalar("||(scalar, text)").as("$1::text || $2");
         table.scalar("concat(any, any...)")
@@ -97,7 +96,8 @@ final class TextFunctions {
 
     private static void slicing(FunctionTable table) {
         table.scalar("substr substring(text, int4)").by(site -> site.call("#from", site.at(0), site.at(1)));
-        table.scalar("#from(text, int4) text").javaOfAll(new TextPart(a -> Utf8Spans.slice(a.whole(1), Long.MAX_VALUE)));
+        table.scalar("#from(text, int4) text")
+                .javaOfAll(new TextPart(a -> Utf8Spans.slice(a.whole(1), Long.MAX_VALUE)));
         table.scalar("substr substring(text, int4, int4) text")
                 .fast(
                         "CASE WHEN $2 < 0 AND $0 || $1 IS NOT NULL THEN " + EngineErrors.raise(Texts.negativeLength())
@@ -115,7 +115,10 @@ final class TextFunctions {
                 .fast("left($0, $1)")
                 .javaOfAll(new TextPart(a -> Utf8Spans.left(a.whole(1))));
         // PostgreSQL's negation of the least integer overflows.
-        table.scalar("right(text, int4) text").both("right($0, CASE WHEN $1 = -2147483648 THEN 2147483647 ELSE $1 END)", new TextPart(a -> Utf8Spans.right((int) a.whole(1))));
+        table.scalar("right(text, int4) text")
+                .both(
+                        "right($0, CASE WHEN $1 = -2147483648 THEN 2147483647 ELSE $1 END)",
+                        new TextPart(a -> Utf8Spans.right((int) a.whole(1))));
         table.scalar("overlay(text, text, int4)").as("overlay($1, $2, $3, length($2))");
         table.scalar("overlay(text, text, int4, int4) text")
                 .java((String s, String part, Long from, Long count) -> Texts.overlay(s, part, from, count));
@@ -135,13 +138,16 @@ final class TextFunctions {
     }
 
     private static void bytes(FunctionTable table) {
-        table.scalar("length octet_length(bytea) int4").both("CAST(octet_length($0) AS INTEGER)", a -> ValueText.bytes(a.text(0)).length);
+        table.scalar("length octet_length(bytea) int4")
+                .both("CAST(octet_length($0) AS INTEGER)", a -> ValueText.bytes(a.text(0)).length);
         table.scalar("substr substring(bytea, int4)").as("substr($1, CASE WHEN $2 < 1 THEN 1 ELSE $2 END, length($1))");
         table.scalar("substr substring(bytea, int4, int4) bytea")
-                .java((String data, Long from, Long count) -> ValueText.bytea(
-                        Utf8Spans.part(new String(ValueText.bytes(data), StandardCharsets.ISO_8859_1), Utf8Spans.substring(from, count))
-                                .getBytes(StandardCharsets.ISO_8859_1)));
-        table.scalar("||(bytea, bytea) bytea").both("CAST($0 || $1 AS BLOB)", a -> a.text(0) + a.text(1).substring(2));
+                .java((String data, Long from, Long count) -> ValueText.bytea(Utf8Spans.part(
+                                new String(ValueText.bytes(data), StandardCharsets.ISO_8859_1),
+                                Utf8Spans.substring(from, count))
+                        .getBytes(StandardCharsets.ISO_8859_1)));
+        table.scalar("||(bytea, bytea) bytea")
+                .both("CAST($0 || $1 AS BLOB)", a -> a.text(0) + a.text(1).substring(2));
         table.scalar("convert_to(text, text) bytea")
                 .java((String text, String encoding) -> ValueText.bytea(text.getBytes(utf8(encoding))));
         table.scalar("convert_from(bytea, name) text").java((String data, String encoding) -> {
@@ -153,7 +159,7 @@ final class TextFunctions {
             return new String(bytes, utf8(encoding));
         });
         table.scalar("md5(text) text").both("md5($0)", a -> md5(a.bytes(0)));
-table.scalar("md5(bytea) text").both("md5($0)", a -> md5(ValueText.bytes(a.text(0))));
+        table.scalar("md5(bytea) text").both("md5($0)", a -> md5(ValueText.bytes(a.text(0))));
         table.scalar("sha256(bytea) bytea")
                 .java((String data) -> ValueText.bytea(
                         Hashing.sha256().hashBytes(ValueText.bytes(data)).asBytes()));
@@ -183,11 +189,11 @@ table.scalar("md5(bytea) text").both("md5($0)", a -> md5(ValueText.bytes(a.text(
     }
 
     @SuppressWarnings("deprecation") // The query asks for this very hash.
-private static String md5(byte[] data) {
-return Hashing.md5().hashBytes(data).toString();
-}
+    private static String md5(byte[] data) {
+        return Hashing.md5().hashBytes(data).toString();
+    }
 
-private static Charset utf8(String encoding) {
+    private static Charset utf8(String encoding) {
         if (!encoding.matches("(?i)utf-?8")) {
             throw PgException.unsupported("the encoding \"" + encoding + "\"");
         }

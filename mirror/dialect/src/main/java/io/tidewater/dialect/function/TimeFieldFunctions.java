@@ -1,13 +1,10 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
-import io.tidewater.pgsql.codec.WallClock;
-import java.util.function.LongUnaryOperator;
-
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
@@ -16,9 +13,11 @@ import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.WallClock;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 
 /** {@code extract}, {@code date_part}, {@code date_trunc} and {@code date_bin}. */
 final class TimeFieldFunctions {
@@ -110,15 +109,15 @@ final class TimeFieldFunctions {
     }
 
     private static LongUnaryOperator truncation(TimeField unit, String zone) {
-WallClock clock = Timestamps.clock(zone);
-return at -> unit.truncate(at, clock);
-}
+        WallClock clock = Timestamps.clock(zone);
+        return at -> unit.truncate(at, clock);
+    }
 
-private static LongUnaryOperator binning(Interval stride, long origin) {
-return at -> Timestamps.bin(stride, at, origin);
-}
+    private static LongUnaryOperator binning(Interval stride, long origin) {
+        return at -> Timestamps.bin(stride, at, origin);
+    }
 
-private static void reading(FunctionTable table, TimeField field) {
+    private static void reading(FunctionTable table, TimeField field) {
         PgException infinite = PgException.unsupported("extracting the " + field + " of an infinite value");
         String guard = "CASE WHEN isinf($0) THEN " + EngineErrors.raise(infinite);
         String sql = switch (field) {
@@ -132,7 +131,7 @@ private static void reading(FunctionTable table, TimeField field) {
                 throw PgException.unsupported("extracting the " + field + " of an infinite value");
             }
             return Timestamps.isFinite(at) ? field.read(at) : OfLong.NONE;
-}));
+        }));
         Definition ofInterval = table.scalar("#" + field + "(interval) int8");
         String inEngine = ENGINE_INTERVAL_FIELDS.get(field);
         (inEngine == null ? ofInterval : ofInterval.fast(inEngine)).java((Interval span) -> field.read(span));

@@ -1,9 +1,6 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.base.Environment;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -17,6 +14,8 @@ import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.DateTimes;
 import io.tidewater.pgsql.codec.Interval;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
 /** The clock, and making, comparing and formatting dates and times. */
@@ -25,17 +24,18 @@ public final class TimeFunctions {
     public static final String CLOCK_FUNCTION = "pg_clock";
 
     private static final Operation CLOCK = Operation.sql("clock", "make_timestamp(" + CLOCK_FUNCTION + "(random()))")
-            .computedBy(_ -> clock()).with(Operation.Trait.VOLATILE);
+            .computedBy(_ -> clock())
+            .with(Operation.Trait.VOLATILE);
     private static final String TIMESTAMPS = "timestamp timestamptz";
 
     private TimeFunctions() {}
 
     /** The time of day, in microseconds since 1970. */
-public static long clock() {
-return ChronoUnit.MICROS.between(Instant.EPOCH, Environment.SYSTEM.now());
-}
+    public static long clock() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Environment.SYSTEM.now());
+    }
 
-static void define(FunctionTable table) {
+    static void define(FunctionTable table) {
         table.scalar("now current_timestamp transaction_timestamp()").by(_ -> new Expr.Clock(false));
         table.scalar("statement_timestamp()").by(_ -> new Expr.Clock(true));
         table.scalar("clock_timestamp()").by(_ -> Call.of(CLOCK, SqlType.TIMESTAMPTZ));
@@ -49,7 +49,7 @@ static void define(FunctionTable table) {
                 .java((Long at, Long digits) -> Timestamps.round(at, digits, DateTimes.EPOCH_2000_MICROS));
         table.scalar("#round_time(time, int4) time").java((Long at, Long digits) -> Timestamps.round(at, digits, 0));
         table.scalar("isfinite(date)").as("$1 NOT IN ('infinity', '-infinity')");
-table.scalar("isfinite(T) bool").over(TIMESTAMPS).both("isfinite($0)", a -> Timestamps.isFinite(a.whole(0)));
+        table.scalar("isfinite(T) bool").over(TIMESTAMPS).both("isfinite($0)", a -> Timestamps.isFinite(a.whole(0)));
         table.scalar("isfinite(interval)").as("CASE WHEN $1 IS NOT NULL THEN true END");
         table.scalar("age(timestamp, timestamp) interval")
                 .java((Long later, Long earlier) -> Timestamps.age(later, earlier));

@@ -1,13 +1,11 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
-import io.tidewater.pgsql.codec.WallClock;
-
 import static io.tidewater.dialect.value.Timestamps.DAY;
 
 import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
@@ -15,6 +13,7 @@ import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.pgsql.codec.Interval;
+import io.tidewater.pgsql.codec.WallClock;
 import java.time.ZoneOffset;
 
 /** Arithmetic on dates, times and intervals, and conversion between zones. */
@@ -46,28 +45,23 @@ final class TimeOperators {
 
     private static void moments(FunctionTable table) {
         table.scalar("+(date, int4)").as("\"#plus_days\"($1, $2)");
-        table.scalar("#plus_days(date, int8) date")
-                .fast(dateSum())
-                .ofLongs(Timestamps::plusDays);
+        table.scalar("#plus_days(date, int8) date").fast(dateSum()).ofLongs(Timestamps::plusDays);
         table.scalar("+(int4, date)").as("$2 + $1");
         table.scalar("-(date, int4)").as("\"#plus_days\"($1, - $2::int8)");
         table.scalar("-(date, date) int4")
                 .ofLongs((later, earlier) -> Timestamps.between(later, earlier).days());
         table.scalar("+(date, T)").over("interval time").as("$1::timestamp + $2::interval");
         table.scalar("+(time, date)").as("$2 + $1");
-        table.scalar("+(timestamp, interval) timestamp")
-                .fast(timestampSum())
-                .javaOfAll(OfLong.from(a -> {
-var span = (Interval) a.value(1);
-return at -> Timestamps.plus(at, span);
-}));
+        table.scalar("+(timestamp, interval) timestamp").fast(timestampSum()).javaOfAll(OfLong.from(a -> {
+            var span = (Interval) a.value(1);
+            return at -> Timestamps.plus(at, span);
+        }));
         table.scalar("+(timestamptz, interval)").by(TimeOperators::advance);
-        table.scalar("#plus(timestamptz, interval, text) timestamptz")
-                .javaOfAll(OfLong.from(a -> {
-var span = (Interval) a.value(1);
-WallClock clock = Timestamps.clock(a.text(2));
-return at -> Timestamps.plus(at, span, clock);
-}));
+        table.scalar("#plus(timestamptz, interval, text) timestamptz").javaOfAll(OfLong.from(a -> {
+            var span = (Interval) a.value(1);
+            WallClock clock = Timestamps.clock(a.text(2));
+            return at -> Timestamps.plus(at, span, clock);
+        }));
         table.scalar("+(time, interval) time")
                 .java((Long time, Interval span) -> Math.floorMod(time + Intervals.clearOfLimits(span.micros()), DAY));
         table.scalar("+(interval, T)").over(MOMENTS).as("$2 + $1");

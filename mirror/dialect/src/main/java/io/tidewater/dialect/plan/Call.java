@@ -52,6 +52,13 @@ public final class Call implements Expr {
         return operation;
     }
 
+    /** Whether a constant null decides it. PostgreSQL then computes none of the other arguments. */
+    public boolean isAlwaysNull() {
+        return operation.canCompute()
+                && !operation.has(Operation.Trait.LENIENT)
+                && arguments.stream().anyMatch(Expr::isNull);
+    }
+
     public Expr argument(int index) {
         return arguments.get(index);
     }

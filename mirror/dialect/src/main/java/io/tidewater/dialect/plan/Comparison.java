@@ -20,8 +20,12 @@ public enum Comparison {
     @SuppressWarnings("ImmutableEnumChecker") // An operation never changes.
     private final Operation operation;
 
+    @SuppressWarnings("ImmutableEnumChecker") // It has no state.
+    private final IntPredicate holds;
+
     Comparison(String symbol, IntPredicate holds) {
         this.symbol = symbol;
+        this.holds = holds;
         this.operation = Operation.sql(symbol, "($0 " + symbol + " $1)")
                 .computedBy(a -> holds.test(ValueOrder.compare(a.value(0), a.value(1))));
     }
@@ -45,6 +49,11 @@ public enum Comparison {
 
     public Expr apply(Expr left, Expr right) {
         return Call.of(operation, SqlType.BOOL, left, right);
+    }
+
+    /** @param order negative if the left operand is the lesser */
+    public boolean holds(int order) {
+        return holds.test(order);
     }
 
     public boolean needsOrder() {

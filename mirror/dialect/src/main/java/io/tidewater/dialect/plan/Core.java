@@ -1,12 +1,11 @@
 package io.tidewater.dialect.plan;
 
-import io.tidewater.dialect.plan.PrimitiveBody.Same;
-import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
-import io.tidewater.dialect.value.Utf8Spans;
-
 import io.tidewater.dialect.plan.Operation.Arguments;
 import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
+import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.dialect.value.ValueOrder;
 import java.util.List;
 import java.util.Objects;
@@ -48,9 +47,12 @@ public final class Core {
             .with(Trait.LENIENT);
 
     /** True if the first argument is; otherwise unknown if the second is true; otherwise false. */
-    public static final Operation TRUE_OR_UNKNOWN =
-            Operation.sql("true_or_unknown", "CASE WHEN $0 THEN true WHEN $1 THEN NULL ELSE false END")
-.computedBy(a -> Objects.equals(a.get(0), true) ? Boolean.valueOf(true) : Objects.equals(a.get(1), true) ? null : Boolean.valueOf(false)).with(Trait.LENIENT, Trait.LATE);
+    public static final Operation TRUE_OR_UNKNOWN = Operation.sql(
+                    "true_or_unknown", "CASE WHEN $0 THEN true WHEN $1 THEN NULL ELSE false END")
+            .computedBy(a -> Objects.equals(a.get(0), true)
+                    ? Boolean.valueOf(true)
+                    : Objects.equals(a.get(1), true) ? null : Boolean.valueOf(false))
+            .with(Trait.LENIENT, Trait.LATE);
 
     public static final Operation STARTS_WITH = Operation.sql("starts_with", "starts_with($0, $1)")
             .computedBy(new TextMeasure(a -> Utf8Spans.startsWith(a.bytes(1)), true));
@@ -85,14 +87,18 @@ public final class Core {
             .computedBy(Arguments::all)
             .with(Trait.LENIENT);
     public static final Operation ROW = Operation.of(
-            "row",
-            (call, argument) -> IntStream.range(0, call.children().size())
-                    .mapToObj(i -> "f" + i + " := " + argument.apply(i))
-                    .collect(Collectors.joining(", ", "struct_pack(", ")"))).computedBy(Arguments::all).with(Trait.LENIENT, Trait.LATE);
+                    "row",
+                    (call, argument) -> IntStream.range(0, call.children().size())
+                            .mapToObj(i -> "f" + i + " := " + argument.apply(i))
+                            .collect(Collectors.joining(", ", "struct_pack(", ")")))
+            .computedBy(Arguments::all)
+            .with(Trait.LENIENT, Trait.LATE);
     static final Operation FIELD = Operation.of(
-            "field",
-            (call, argument) -> "struct_extract(" + argument.apply(0) + ", 'f"
-                    + call.argument(1).constant() + "')").computedBy(a -> a.list(0).get((int) a.whole(1))).with(Trait.LATE);
+                    "field",
+                    (call, argument) -> "struct_extract(" + argument.apply(0) + ", 'f"
+                            + call.argument(1).constant() + "')")
+            .computedBy(a -> a.list(0).get((int) a.whole(1)))
+            .with(Trait.LATE);
 
     /** A row for each element of an array. Several in one select list advance together. */
     public static final Operation UNNEST = Operation.sql("unnest", "unnest($0)");

@@ -1,9 +1,8 @@
 package io.tidewater.dialect.plan;
 
-import io.tidewater.dialect.plan.PrimitiveBody.Same;
-
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.collation.Collations;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;

@@ -124,7 +124,7 @@ public final class Evaluator {
             }
             Work.charge(COPIES_OF_ARGUMENTS * given);
             result = compute(operation, arguments, type);
-} finally {
+        } finally {
             Work.backTo(heldBefore);
         }
         if (result instanceof String || result instanceof List<?> || result instanceof BigDecimal) {
@@ -134,16 +134,16 @@ public final class Evaluator {
     }
 
     /** As {@link #run}, for a caller that itself charges the arguments and the result, and takes back what the body charges. */
-public static @Nullable Object compute(Operation operation, Arguments arguments, SqlType type) {
-try {
-Object result = operation.body().apply(arguments);
-return result == null ? null : ValueRange.fit(result, type);
-} catch (ArithmeticException | DateTimeException e) {
-throw ValueRange.outOfRange(type, e);
-}
-}
+    public static @Nullable Object compute(Operation operation, Arguments arguments, SqlType type) {
+        try {
+            Object result = operation.body().apply(arguments);
+            return result == null ? null : ValueRange.fit(result, type);
+        } catch (ArithmeticException | DateTimeException e) {
+            throw ValueRange.outOfRange(type, e);
+        }
+    }
 
-public @Nullable Object value(Expr expression) {
+    public @Nullable Object value(Expr expression) {
         if (!known.isEmpty()
                 && !(expression instanceof Expr.Constant)
                 && expression.isKnownEarly()
@@ -191,7 +191,7 @@ public @Nullable Object value(Expr expression) {
                                 values.stream().map(String::valueOf).toList());
     }
 
-    private List<@Nullable Object> values(List<Expr> expressions) {
+    public List<@Nullable Object> values(List<Expr> expressions) {
         List<@Nullable Object> values = new ArrayList<>();
         expressions.forEach(expression -> values.add(value(expression)));
         return values;

@@ -41,16 +41,24 @@ public final class Operation {
             return Objects.requireNonNull(get(index));
         }
 
-        public long whole(int index) { return (Long) value(index); }
+        public long whole(int index) {
+            return (Long) value(index);
+        }
 
-public String text(int index) { return (String) value(index); }
+        public String text(int index) {
+            return (String) value(index);
+        }
 
-/** A text, in UTF-8. */
-public byte[] bytes(int index) { return text(index).getBytes(UTF_8); }
+        /** A text, in UTF-8. */
+        public byte[] bytes(int index) {
+            return text(index).getBytes(UTF_8);
+        }
 
-public List<?> list(int index) { return (List<?>) value(index); }
+        public List<?> list(int index) {
+            return (List<?>) value(index);
+        }
 
-public List<@Nullable Object> all() {
+        public List<@Nullable Object> all() {
             return IntStream.range(0, size).mapToObj(source).toList();
         }
     }
@@ -61,8 +69,8 @@ public List<@Nullable Object> all() {
         /** Some arguments must not be computed for some rows. */
         CONDITIONAL,
         VOLATILE,
-/** Only the executor runs the body. The call is never replaced by its value, since later stages look into it. */
-LATE,
+        /** Only the executor runs the body. The call is never replaced by its value, since later stages look into it. */
+        LATE,
         /** The engine knows the body as a function of this operation's name. */
         EXPORTED
     }
@@ -144,10 +152,14 @@ LATE,
         return Objects.requireNonNull(body);
     }
 
-    public boolean hasBody() { return body != null; }
+    public boolean hasBody() {
+        return body != null;
+    }
 
-/** Whether the body may be run at any time, even before the query is. */
-public boolean canCompute() { return hasBody() && !isVolatile() && !has(Trait.LATE); }
+    /** Whether the body may be run at any time, even before the query is. */
+    public boolean canCompute() {
+        return hasBody() && !isVolatile() && !has(Trait.LATE);
+    }
 
     public boolean has(Trait trait) {
         return traits.contains(trait);

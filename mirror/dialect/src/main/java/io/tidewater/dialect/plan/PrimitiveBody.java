@@ -1,10 +1,9 @@
 package io.tidewater.dialect.plan;
 
-import io.tidewater.dialect.value.Utf8Spans;
-
-import io.tidewater.dialect.plan.Operation.Arguments;
 import io.tidewater.dialect.collation.Collation;
+import io.tidewater.dialect.plan.Operation.Arguments;
 import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.dialect.value.ValueOrder;
 import java.math.RoundingMode;
 import java.util.Objects;
@@ -111,7 +110,9 @@ public sealed interface PrimitiveBody extends Operation.Body {
         @Override
         public Object apply(Arguments arguments) {
             String text = arguments.text(0);
-            return upper ? collation(arguments).upper(text) : collation(arguments).lower(text);
+            return upper
+                    ? collation(arguments).upper(text)
+                    : collation(arguments).lower(text);
         }
     }
 
@@ -119,7 +120,12 @@ public sealed interface PrimitiveBody extends Operation.Body {
     record Concatenation() implements PrimitiveBody {
         @Override
         public Object apply(Arguments arguments) {
-            return String.join("", arguments.all().stream().filter(Objects::nonNull).map(String.class::cast).toList());
+            return String.join(
+                    "",
+                    arguments.all().stream()
+                            .filter(Objects::nonNull)
+                            .map(String.class::cast)
+                            .toList());
         }
     }
 
@@ -127,7 +133,10 @@ public sealed interface PrimitiveBody extends Operation.Body {
     record Extreme(int sign) implements PrimitiveBody {
         @Override
         public @Nullable Object apply(Arguments arguments) {
-            return arguments.all().stream().filter(Objects::nonNull).max((x, y) -> sign * ValueOrder.compare(x, y)).orElse(null);
+            return arguments.all().stream()
+                    .filter(Objects::nonNull)
+                    .max((x, y) -> sign * ValueOrder.compare(x, y))
+                    .orElse(null);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.value;
 
-import java.util.stream.Stream;
-
 import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions on arrays. Those that compare take arrays of keys. Positions count from 1. */
@@ -25,11 +24,15 @@ public final class ArrayValues {
     }
 
     /** A null array counts as empty, unless both are. */
-public static @Nullable List<?> concatenate(@Nullable List<?> first, @Nullable List<?> second) {
-return first == null ? second : second == null ? first : Stream.concat(first.stream(), second.stream()).toList();
-}
+    public static @Nullable List<?> concatenate(@Nullable List<?> first, @Nullable List<?> second) {
+        return first == null
+                ? second
+                : second == null
+                        ? first
+                        : Stream.concat(first.stream(), second.stream()).toList();
+    }
 
-/** Null is found too. */
+    /** Null is found too. */
     public static @Nullable Long position(List<?> array, @Nullable Object value) {
         long position = 1L + Iterables.indexOf(array, each -> ValueOrder.compare(each, value) == 0);
         return position == 0 ? null : position;
@@ -73,6 +76,8 @@ return first == null ? second : second == null ? first : Stream.concat(first.str
 
     /** Records of two fields, from two arrays of one length. */
     public static List<?> zip(List<?> first, List<?> second) {
-        return IntStream.range(0, first.size()).mapToObj(i -> Arrays.asList(first.get(i), second.get(i))).toList();
+        return IntStream.range(0, first.size())
+                .mapToObj(i -> Arrays.asList(first.get(i), second.get(i)))
+                .toList();
     }
 }

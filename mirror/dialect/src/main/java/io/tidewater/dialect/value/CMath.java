@@ -1,6 +1,9 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.base.Suppliers;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.Collections;
@@ -8,15 +11,13 @@ import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
 /** The mathematics of the machine's C library. PostgreSQL calls that too, and Java's own differs in the last digit. */
 public final class CMath {
     private CMath() {}
 
     public static DoubleUnaryOperator unary(String name) {
-        Supplier<MethodHandle> function = Suppliers.memoize(() -> MethodHandles.dropArguments(link(name, 1), 1, double.class));
+        Supplier<MethodHandle> function =
+                Suppliers.memoize(() -> MethodHandles.dropArguments(link(name, 1), 1, double.class));
         return value -> call(function.get(), value, 0);
     }
 
@@ -31,7 +32,8 @@ public final class CMath {
         return linker.downcallHandle(
                 linker.defaultLookup().findOrThrow(name),
                 FunctionDescriptor.of(
-                        ValueLayout.JAVA_DOUBLE, Collections.nCopies(parameters, ValueLayout.JAVA_DOUBLE).toArray(ValueLayout[]::new)),
+                        ValueLayout.JAVA_DOUBLE,
+                        Collections.nCopies(parameters, ValueLayout.JAVA_DOUBLE).toArray(ValueLayout[]::new)),
                 Linker.Option.critical(false));
     }
 

@@ -6,63 +6,62 @@ import com.google.common.base.CharMatcher;
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
-import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /** Rewrites the patterns of LIKE and SIMILAR TO. */
 public final class LikePatterns {
     private static final CharMatcher ANY = CharMatcher.is('%');
-private static final CharMatcher SPECIAL = CharMatcher.anyOf("%_\\");
+    private static final CharMatcher SPECIAL = CharMatcher.anyOf("%_\\");
 
     private LikePatterns() {}
 
     /** @param pattern {@linkplain #complete complete}, with a backslash as its escape */
     public static Utf8Spans.Reader matcher(String pattern) {
-String inner = ANY.trimFrom(pattern);
-if (pattern.startsWith("%") && pattern.endsWith("%") && prefix(inner).equals(inner)) {
-byte[] part = inner.getBytes(UTF_8);
-return (data, from, to) -> Utf8Spans.find(part, data, from, to) < 0 ? 0 : 1;
-}
-byte[] wanted = pattern.getBytes(UTF_8);
-return (data, from, to) -> matches(wanted, data, from, to) ? 1 : 0;
-}
+        String inner = ANY.trimFrom(pattern);
+        if (pattern.startsWith("%") && pattern.endsWith("%") && prefix(inner).equals(inner)) {
+            byte[] part = inner.getBytes(UTF_8);
+            return (data, from, to) -> Utf8Spans.find(part, data, from, to) < 0 ? 0 : 1;
+        }
+        byte[] wanted = pattern.getBytes(UTF_8);
+        return (data, from, to) -> matches(wanted, data, from, to) ? 1 : 0;
+    }
 
-private static boolean matches(byte[] wanted, byte[] data, int from, int to) {
-int next = 0;
-// Where the pattern goes on after its last %, and how much of the text that has taken.
-int afterAny = -1;
-int taken = from;
-for (int at = from; at < to; ) {
-boolean left = next < wanted.length;
-int literal = left && wanted[next] == '\\' ? next + 1 : next;
-if (left && wanted[next] == '%') {
-afterAny = ++next;
-taken = at;
-if (next == wanted.length) {
-return true;
-}
-} else if (left && wanted[next] == '_') {
-next++;
-at = Utf8Spans.skip(1, data, at, to);
-} else if (left && wanted[literal] == data[at]) {
-next = literal + 1;
-at++;
-} else if (afterAny >= 0) {
-if (at - taken > Utf8Spans.SHORT) {
-Work.step((long) at - taken);
-}
-next = afterAny;
-taken = Utf8Spans.skip(1, data, taken, to);
-at = taken;
-} else {
-return false;
-}
-}
-while (next < wanted.length && wanted[next] == '%') {
-next++;
-}
-return next == wanted.length;
-}
+    private static boolean matches(byte[] wanted, byte[] data, int from, int to) {
+        int next = 0;
+        // Where the pattern goes on after its last %, and how much of the text that has taken.
+        int afterAny = -1;
+        int taken = from;
+        for (int at = from; at < to; ) {
+            boolean left = next < wanted.length;
+            int literal = left && wanted[next] == '\\' ? next + 1 : next;
+            if (left && wanted[next] == '%') {
+                afterAny = ++next;
+                taken = at;
+                if (next == wanted.length) {
+                    return true;
+                }
+            } else if (left && wanted[next] == '_') {
+                next++;
+                at = Utf8Spans.skip(1, data, at, to);
+            } else if (left && wanted[literal] == data[at]) {
+                next = literal + 1;
+                at++;
+            } else if (afterAny >= 0) {
+                if (at - taken > Utf8Spans.SHORT) {
+                    Work.step((long) at - taken);
+                }
+                next = afterAny;
+                taken = Utf8Spans.skip(1, data, taken, to);
+                at = taken;
+            } else {
+                return false;
+            }
+        }
+        while (next < wanted.length && wanted[next] == '%') {
+            next++;
+        }
+        return next == wanted.length;
+    }
 
     /**
      * Whether the engine matches it in a time that the lengths bound. It tries each place for each {@code %} that has

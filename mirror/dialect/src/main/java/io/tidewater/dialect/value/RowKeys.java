@@ -1,6 +1,7 @@
 package io.tidewater.dialect.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;

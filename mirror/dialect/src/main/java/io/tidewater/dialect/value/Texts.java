@@ -49,8 +49,8 @@ public final class Texts {
     }
 
     private static String slice(String text, long from, long to) {
-return Utf8Spans.part(text, Utf8Spans.slice(from, to));
-}
+        return Utf8Spans.part(text, Utf8Spans.slice(from, to));
+    }
 
     public static String trimStart(String text, String characters) {
         int start = 0;
@@ -156,8 +156,6 @@ return Utf8Spans.part(text, Utf8Spans.slice(from, to));
         Work.charge((long) Footprint.OBJECT * text.length());
         return text.codePoints().mapToObj(Character::toString).toList();
     }
-
-    
 
     public static String character(long code) {
         if (code <= 0 || code > Character.MAX_CODE_POINT || Character.getType((int) code) == Character.SURROGATE) {

@@ -1,15 +1,12 @@
 package io.tidewater.dialect.value;
 
-import io.tidewater.pgsql.codec.WallClock;
-
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Interval;
-import java.time.DayOfWeek;
+import io.tidewater.pgsql.codec.WallClock;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.temporal.IsoFields;
 import java.util.HashMap;
 import java.util.Map;
@@ -88,32 +85,32 @@ public enum TimeField {
     /** The field of a finite timestamp. */
     public long read(long micros) {
         return switch (this) {
-case MICROSECOND, MILLISECOND, SECOND -> Math.floorMod(micros, Timestamps.MINUTE);
-case MINUTE -> Math.floorMod(micros, Timestamps.HOUR) / Timestamps.MINUTE;
-case HOUR -> Math.floorMod(micros, Timestamps.DAY) / Timestamps.HOUR;
-case DOW -> (daysSinceMonday(micros) + 1) % 7;
-case ISODOW -> daysSinceMonday(micros) + 1;
-case EPOCH -> micros;
-default -> read(LocalDate.ofEpochDay(Timestamps.day(micros)));
-};
-}
+            case MICROSECOND, MILLISECOND, SECOND -> Math.floorMod(micros, Timestamps.MINUTE);
+            case MINUTE -> Math.floorMod(micros, Timestamps.HOUR) / Timestamps.MINUTE;
+            case HOUR -> Math.floorMod(micros, Timestamps.DAY) / Timestamps.HOUR;
+            case DOW -> (daysSinceMonday(micros) + 1) % 7;
+            case ISODOW -> daysSinceMonday(micros) + 1;
+            case EPOCH -> micros;
+            default -> read(LocalDate.ofEpochDay(Timestamps.day(micros)));
+        };
+    }
 
-private long read(LocalDate date) {
-int year = date.getYear();
-return switch (this) {
-case DAY -> date.getDayOfMonth();
-case WEEK -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
-case MONTH -> date.getMonthValue();
-case QUARTER -> Math.ceilDiv(date.getMonthValue(), 3);
-case YEAR -> withoutZero(year);
-case DECADE -> Math.floorDiv(year, 10);
-case CENTURY -> withoutZero(Math.ceilDiv(year, 100));
-case MILLENNIUM -> withoutZero(Math.ceilDiv(year, 1000));
-case DOY -> date.getDayOfYear();
-case ISOYEAR -> withoutZero(date.get(IsoFields.WEEK_BASED_YEAR));
-default -> throw notFor("date");
-};
-}
+    private long read(LocalDate date) {
+        int year = date.getYear();
+        return switch (this) {
+            case DAY -> date.getDayOfMonth();
+            case WEEK -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+            case MONTH -> date.getMonthValue();
+            case QUARTER -> Math.ceilDiv(date.getMonthValue(), 3);
+            case YEAR -> withoutZero(year);
+            case DECADE -> Math.floorDiv(year, 10);
+            case CENTURY -> withoutZero(Math.ceilDiv(year, 100));
+            case MILLENNIUM -> withoutZero(Math.ceilDiv(year, 1000));
+            case DOY -> date.getDayOfYear();
+            case ISOYEAR -> withoutZero(date.get(IsoFields.WEEK_BASED_YEAR));
+            default -> throw notFor("date");
+        };
+    }
 
     public long read(Interval value) {
         int years = value.months() / 12;
@@ -165,14 +162,14 @@ default -> throw notFor("date");
             return micros;
         }
         // A constant divisor is several times as fast.
-return switch (this) {
-case MICROSECOND, MILLISECOND, SECOND, MINUTE -> micros - Math.floorMod(micros, longest);
-case HOUR -> micros - Math.floorMod(micros, Timestamps.HOUR);
-case DAY -> micros - Math.floorMod(micros, Timestamps.DAY);
-case WEEK -> (Timestamps.day(micros) - daysSinceMonday(micros)) * Timestamps.DAY;
-default -> firstDay(LocalDate.ofEpochDay(Timestamps.day(micros))).toEpochDay() * Timestamps.DAY;
-};
-}
+        return switch (this) {
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE -> micros - Math.floorMod(micros, longest);
+            case HOUR -> micros - Math.floorMod(micros, Timestamps.HOUR);
+            case DAY -> micros - Math.floorMod(micros, Timestamps.DAY);
+            case WEEK -> (Timestamps.day(micros) - daysSinceMonday(micros)) * Timestamps.DAY;
+            default -> firstDay(LocalDate.ofEpochDay(Timestamps.day(micros))).toEpochDay() * Timestamps.DAY;
+        };
+    }
 
     /** Within a day the instant keeps its offset, which matters in the hour that a clock repeats. */
     public long truncate(long instant, WallClock clock) {
@@ -195,21 +192,21 @@ default -> firstDay(LocalDate.ofEpochDay(Timestamps.day(micros))).toEpochDay() *
     }
 
     private LocalDate firstDay(LocalDate date) {
-return switch (this) {
+        return switch (this) {
             case MONTH -> date.withDayOfMonth(1);
             case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
             case YEAR, DECADE -> LocalDate.of(Math.floorDiv(date.getYear(), years()) * years(), 1, 1);
             case CENTURY, MILLENNIUM -> LocalDate.of((Math.ceilDiv(date.getYear(), years()) - 1) * years() + 1, 1, 1);
             default -> throw notUnit();
         };
-}
+    }
 
-/** 1970 began on a Thursday. */
-private static long daysSinceMonday(long micros) {
-return Math.floorMod(Timestamps.day(micros) + 3, 7);
-}
+    /** 1970 began on a Thursday. */
+    private static long daysSinceMonday(long micros) {
+        return Math.floorMod(Timestamps.day(micros) + 3, 7);
+    }
 
-public PgException notFor(String type) {
+    public PgException notFor(String type) {
         return new PgException(SqlState.FEATURE_NOT_SUPPORTED, "unit \"" + this + "\" not supported for type " + type);
     }
 

@@ -1,13 +1,12 @@
 package io.tidewater.dialect.value;
 
-import io.tidewater.pgsql.codec.WallClock;
-
 import com.google.common.math.LongMath;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.DateTimes;
 import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.WallClock;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
@@ -35,7 +34,7 @@ public final class Timestamps {
 
     private static final WallClock UTC = new WallClock(ZoneOffset.UTC);
 
-/** It is asked for each row, and there are only so many zones and offsets. */
+    /** It is asked for each row, and there are only so many zones and offsets. */
     private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
 
     /** What PostgreSQL may know and the mirror does not: POSIX rules, distant offsets, and a few files. */
@@ -135,12 +134,12 @@ public final class Timestamps {
     }
 
     public static WallClock clock(String zone) {
-return new WallClock(zone(zone));
-}
+        return new WallClock(zone(zone));
+    }
 
-public static long plus(long micros, Interval span) {
-return plus(micros, span, UTC);
-}
+    public static long plus(long micros, Interval span) {
+        return plus(micros, span, UTC);
+    }
 
     /** Months and days move the wall clock, each in turn, and the rest is elapsed time. */
     public static long plus(long instant, Interval span, WallClock clock) {
@@ -159,9 +158,13 @@ return plus(micros, span, UTC);
         return later(moved, span.micros());
     }
 
-    public static Interval between(long later, long earlier) {
+    public static long elapsed(long later, long earlier) {
         requireFinite(later, earlier);
-        long micros = Math.subtractExact(later, earlier);
+        return Math.subtractExact(later, earlier);
+    }
+
+    public static Interval between(long later, long earlier) {
+        long micros = elapsed(later, earlier);
         return new Interval(0, Math.toIntExact(micros / DAY), micros % DAY);
     }
 

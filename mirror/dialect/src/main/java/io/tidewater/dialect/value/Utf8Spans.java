@@ -1,6 +1,7 @@
 package io.tidewater.dialect.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;

@@ -31,12 +31,12 @@ public final class ValueOrder {
     }
 
     /** A long that is ordered and equal as the float is. */
-public static long rank(double number) {
-long bits = Double.doubleToLongBits(number + 0.0);
-return bits ^ ((bits >> 63) >>> 1);
-}
+    public static long rank(double number) {
+        long bits = Double.doubleToLongBits(number + 0.0);
+        return bits ^ ((bits >> 63) >>> 1);
+    }
 
-private static int byCodePoints(String left, String right) {
+    private static int byCodePoints(String left, String right) {
         for (int i = 0; i < left.length() && i < right.length(); i++) {
             if (left.charAt(i) != right.charAt(i)) {
                 return Integer.compare(left.codePointAt(i), right.codePointAt(i));

@@ -41,7 +41,7 @@ public final class ValueRange {
     private static long whole(Object value) {
         return switch (value) {
             case Boolean truth -> truth ? 1 : 0;
-case String digits -> Long.parseLong(digits);
+            case String digits -> Long.parseLong(digits);
             case BigDecimal exact -> exact.setScale(0, RoundingMode.HALF_UP).longValueExact();
             case Double number -> DoubleMath.roundToLong(number, RoundingMode.HALF_EVEN);
             default -> ((Number) value).longValue();
@@ -49,14 +49,14 @@ case String digits -> Long.parseLong(digits);
     }
 
     private static Number number(Object value) {
-return switch (value) {
-case Long whole -> BigDecimal.valueOf(whole);
-case String printed -> Numerics.parse(printed);
-default -> (Number) value;
-};
-}
+        return switch (value) {
+            case Long whole -> BigDecimal.valueOf(whole);
+            case String printed -> Numerics.parse(printed);
+            default -> (Number) value;
+        };
+    }
 
-private static long within(long value, long min, long max) {
+    private static long within(long value, long min, long max) {
         if (value < min || value > max) {
             throw new ArithmeticException();
         }

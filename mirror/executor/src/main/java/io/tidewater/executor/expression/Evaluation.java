@@ -1,31 +1,55 @@
 package io.tidewater.executor.expression;
 
-import io.tidewater.dialect.Execution;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the expressions of one {@link ExpressionCompiler} share during one run, on one thread. Operators extend it. */
 public class Evaluation {
-    private final Evaluator evaluator;
-    private @Nullable Object[] remembered = new Object[8];
+    /** The {@link Work} is told of intermediate vectors in such steps, so that a few rows cost it no call. */
+    private static final long GRAIN_BYTES = 1 << 13;
 
-    public Evaluation(Execution execution) {
-        evaluator = Evaluator.of(execution);
+    private final Evaluator evaluator;
+    private @Nullable Vector[] remembered = new Vector[8];
+    private long temporaryBytes;
+
+    /** @param evaluator computes what is known early */
+    public Evaluation(Evaluator evaluator) {
+        this.evaluator = evaluator;
     }
 
     public final Evaluator evaluator() {
         return evaluator;
     }
 
-    final @Nullable Object recall(int place) {
-        return place < remembered.length ? remembered[place] : null;
-    }
-
-    final void remember(int place, Object value) {
+    /** The vector that is kept in a place, which is computed when it is first asked for. */
+    final Vector once(int place, Function<Evaluator, Vector> compute) {
         if (place >= remembered.length) {
             remembered = Arrays.copyOf(remembered, 2 * place);
         }
-        remembered[place] = value;
+        Vector known = remembered[place];
+        if (known == null) {
+            known = compute.apply(evaluator);
+            remembered[place] = known;
+        }
+        return known;
+    }
+
+    final long temporaryBytes() {
+        return temporaryBytes;
+    }
+
+    /** Says how much all intermediate vectors now take. What reading a column has charged meanwhile stays charged. */
+    final void holdTemporaries(long bytes) {
+        long change = (bytes / GRAIN_BYTES - temporaryBytes / GRAIN_BYTES) * GRAIN_BYTES;
+        if (change > 0) {
+            Work.charge(change);
+        } else if (change < 0) {
+            Work.release(-change);
+        }
+        temporaryBytes = bytes;
     }
 }

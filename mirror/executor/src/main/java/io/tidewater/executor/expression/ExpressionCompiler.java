@@ -2,82 +2,131 @@ package io.tidewater.executor.expression;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.executor.vector.Appender;
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.kernel.VectorFunction;
 import io.tidewater.executor.vector.Vector;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** Compiles the expressions of one plan. Each run of that plan gives them all one {@link Evaluation}. */
 public final class ExpressionCompiler {
+    private final Map<Expr, Computation> early = new HashMap<>();
     private int places;
 
     /**
      * @param layout each slot's column in the rows
-     * @throws NotCompilable if Java cannot compute it, or it has a subquery or an aggregate in place of a slot
+     * @throws NotCompilable if it has a subquery, an aggregate or a set in place of a slot
      */
     public CompiledExpression compile(Expr expression, ToIntFunction<Slot> layout) {
-        CompiledExpression compiled = part(expression, layout);
-        Vector none = Vector.of(expression.type(), List.of());
-        return (rows, run) -> rows.size() == 0 ? none : Work.briefly(() -> compiled.evaluate(rows, run));
+        return new CompiledExpression(new Parts(layout).of(expression), expression.type());
     }
 
-    private CompiledExpression part(Expr expression, ToIntFunction<Slot> layout) {
-        SqlType type = expression.type();
-        if (expression.isKnownEarly()) {
-            int place = places++;
-            return (Uniform) run -> {
-                if (run.recall(place) instanceof Vector known) {
-                    return known;
-                }
-                Vector value = Vector.repeat(type, run.evaluator().value(expression), 1);
-                run.remember(place, value);
-                return value;
-            };
-        } else if (expression instanceof Slot slot) {
-            int index = layout.applyAsInt(slot);
-            return (rows, _) -> rows.column(index);
-        } else if (expression instanceof Expr.Each) {
-            throw new NotCompilable("a function of each element");
-        } else if (expression instanceof Call call) {
-            if (!call.operation().canCompute()) {
-                throw new NotCompilable(call.operation().name());
-            }
-            return rowByRow(
-                    call,
-                    call.children().stream().map(child -> part(child, layout)).toList());
+    /** Computed once for each run, when the first row reaches it. */
+    private Computation once(Function<Evaluator, Vector> compute) {
+        int place = places++;
+        return (_, run) -> run.once(place, compute);
+    }
+
+    private static Computation constant(Vector value) {
+        return (_, _) -> value;
+    }
+
+    /** The parts of one expression. A part that a rewrite has repeated is compiled once. */
+    private final class Parts {
+        private final ToIntFunction<Slot> layout;
+        private final IdentityHashMap<Expr, Computation> compiled = new IdentityHashMap<>();
+
+        Parts(ToIntFunction<Slot> layout) {
+            this.layout = layout;
         }
-        throw new NotCompilable(expression.getClass().getSimpleName());
-    }
 
-    private static CompiledExpression rowByRow(Call call, List<CompiledExpression> arguments) {
-        boolean lenient = call.operation().has(Trait.LENIENT);
-        return (rows, run) -> {
-            List<Vector> given = lenient
-                    ? List.of()
-                    : arguments.stream().map(each -> each.evaluate(rows, run)).toList();
-            var results = Appender.of(call.type(), rows.size());
-            for (int i = 0; i < rows.size(); i++) {
-                int row = i;
-                var values = new Operation.Arguments(
-                        arguments.size(),
-                        at -> lenient
-                                ? arguments
-                                        .get(at)
-                                        .evaluate(rows.take(new int[] {row}), run)
-                                        .get(0)
-                                : given.get(at).get(row));
-                results.add(
-                        given.stream().anyMatch(each -> each.isNull(row))
-                                ? null
-                                : Evaluator.run(call.operation(), values, call.type()));
+        Computation of(Expr part) {
+            Computation known = compiled.get(part);
+            if (known == null) {
+                Work.charge(Footprint.OBJECT);
+                known = compile(part);
+                compiled.put(part, known);
             }
-            return results.vector();
-        };
+            return known;
+        }
+
+        private List<Computation> of(List<Expr> parts) {
+            List<Computation> all = new ArrayList<>(parts.size());
+            for (Expr part : parts) {
+                all.add(of(part));
+            }
+            return all;
+        }
+
+        private Computation compile(Expr part) {
+            if (part instanceof Expr.Constant) {
+                return constant(Vector.repeat(part.type(), part.constant(), 1));
+            } else if (part.isKnownEarly()) {
+                return early.computeIfAbsent(
+                        part, _ -> once(evaluator -> Vector.repeat(part.type(), evaluator.value(part), 1)));
+            }
+            return switch (part) {
+                case Slot slot -> {
+                    int column = layout.applyAsInt(slot);
+                    yield (rows, _) -> rows.column(column);
+                }
+                case Expr.Element _ -> EachElement.ELEMENT;
+                case Expr.Each(Expr array, Expr body) ->
+                    new EachElement(of(array), array.type().element(), of(body));
+                case Call call -> call(call);
+                default -> throw new NotCompilable(part.getClass().getSimpleName());
+            };
+        }
+
+        private Computation call(Call call) {
+            Operation operation = call.operation();
+            List<Expr> arguments = call.children();
+            if (!operation.hasBody()) {
+                throw new NotCompilable(operation.name());
+            } else if (call.isAlwaysNull()) {
+                return of(Expr.nothing(call.type()));
+            } else if (VectorFunction.changesNothing(call)) {
+                return of(arguments.getFirst());
+            } else if (call.isCallOf(Core.AND) || call.isCallOf(Core.OR)) {
+                return new Junction(call.isCallOf(Core.OR), of(arguments));
+            } else if (call.isCallOf(Core.CASE)) {
+                return new FirstTrue(call.type(), of(arguments));
+            } else if (call.isCallOf(Core.COALESCE)) {
+                return new FirstPresent(call.type(), of(arguments));
+            } else if (call.isCallOf(Core.TRUE_OR_UNKNOWN)) {
+                Expr otherwise = Core.when(arguments.getLast(), Expr.nothing(SqlType.BOOL), Core.not(Core.TRUE));
+                return of(Core.when(arguments.getFirst(), Core.TRUE, otherwise));
+            } else if (call.isCallOf(Core.IN)) {
+                return inList(arguments.getFirst(), arguments.subList(1, arguments.size()));
+            }
+            var function = VectorFunction.of(call);
+            return new Application(function, of(function.operands()));
+        }
+
+        private Computation inList(Expr value, List<Expr> candidates) {
+            if (!candidates.stream().allMatch(Expr::isKnownEarly)) {
+                if (!value.isRepeatable()) {
+                    throw new NotCompilable("a volatile value among varying ones");
+                }
+                return of(Core.or(candidates.stream()
+                        .map(each -> Comparison.EQUAL.apply(value, each))
+                        .toList()));
+            }
+            Function<Evaluator, Vector> listed = evaluator -> Vector.of(value.type(), evaluator.values(candidates));
+            boolean fixed = candidates.stream().allMatch(Expr.Constant.class::isInstance);
+            return new InList(of(value), fixed ? constant(listed.apply(Evaluator.OF_CONSTANTS)) : once(listed));
+        }
     }
 }

@@ -62,6 +62,26 @@ public final class ByteAppender extends Appender {
     }
 
     @Override
+    public void addAll(Vector from) {
+        var bytes = (ByteValues) from;
+        if (bytes.codes() != null) {
+            super.addAll(from);
+            return;
+        }
+        if (size + from.size >= offsets.length) {
+            offsets = Arrays.copyOf(offsets, grown(offsets.length, size + from.size + 1));
+        }
+        int[] added = bytes.offsets();
+        int shift = written - added[0];
+        markNulls(from);
+        write(bytes.data(), added[0], added[from.size]);
+        for (int row = 1; row <= from.size; row++) {
+            offsets[size + row] = added[row] + shift;
+        }
+        size += from.size;
+    }
+
+    @Override
     public ByteValues vector() {
         return new ByteValues(representation, size, data, offsets, size, null, nullsFor(size));
     }

@@ -7,6 +7,7 @@ import io.tidewater.dialect.value.ValueText;
 import io.tidewater.table.vector.Bits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,68 @@ public final class ByteValues extends Vector {
     /** Whether work is saved by doing it for each entry rather than for each row. */
     public boolean hasFewEntries() {
         return codes != null && entryCount <= size / 2;
+    }
+
+    /** A row for each entry. */
+    public ByteValues entries() {
+        return new ByteValues(representation, entryCount, data, offsets, entryCount, null, null);
+    }
+
+    /** The rows that hold one of these entries. Null rows may be among them. */
+    public int[] rowsWith(int[] entries) {
+        byte[] wanted = new byte[entryCount];
+        for (int entry : entries) {
+            wanted[entry] = 1;
+        }
+        int[] rows = new int[entries.length == 0 ? 0 : size];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            rows[count] = row;
+            count += wanted[entry(row)];
+        }
+        return Selections.first(rows, count);
+    }
+
+    /** It keeps each dictionary that is smaller than its rows, and so never needs more bytes than the parts have. */
+    static ByteValues join(List<Vector> parts, int size) {
+        var entries = new ByteAppender(parts.getFirst().representation, 0);
+        int[] codes = new int[size];
+        long[] nulls = Bits.allocate(size);
+        boolean coded = false;
+        int at = 0;
+        for (Vector each : parts) {
+            var part = (ByteValues) each;
+            boolean whole = part.codes == null || part.isSmallerThanItsRows();
+            for (int row = 0; row < part.size; row++) {
+                codes[at + row] = entries.size + (whole ? part.entry(row) : row);
+            }
+            for (int row : Selections.whereNull(part, part.size)) {
+                Bits.set(nulls, at + row);
+            }
+            entries.addAll(whole ? part.entries() : part);
+            coded |= whole && (part.codes != null || part.entryCount != part.size);
+            at += part.size;
+        }
+        ByteValues all = entries.vector();
+        return new ByteValues(
+                all.representation,
+                size,
+                all.data,
+                all.offsets,
+                all.size,
+                coded ? codes : null,
+                Bits.count(nulls) == 0 ? null : nulls);
+    }
+
+    private boolean isSmallerThanItsRows() {
+        if (entryCount <= size) {
+            return true;
+        }
+        long rowBytes = 0;
+        for (int row = 0; row < size; row++) {
+            rowBytes += end(row) - start(row);
+        }
+        return offsets[entryCount] - offsets[0] + (long) entryCount < rowBytes;
     }
 
     public int entry(int row) {

@@ -73,11 +73,7 @@ public final class LongValues extends Vector {
 
     /** A long that is ordered and equal, within this vector, as the row's value is. */
     public long rank(int row) {
-        if (representation != Representation.FLOAT) {
-            return values[row];
-        }
-        long bits = Double.doubleToLongBits(getDouble(row) + 0.0);
-        return bits ^ ((bits >> 63) >>> 1);
+        return representation == Representation.FLOAT ? ValueOrder.rank(getDouble(row)) : values[row];
     }
 
     @Override

@@ -1,9 +1,14 @@
 package io.tidewater.executor.vector;
 
+import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Arrays of row numbers. */
 public final class Selections {
+    private static final int[] NONE = {};
+
     private Selections() {}
 
     public static int[] all(int size) {
@@ -32,15 +37,95 @@ public final class Selections {
         return count == rows.length ? rows : Arrays.copyOf(rows, count);
     }
 
-    /** The rows in which a boolean is true. */
-    public static int[] whereTrue(Vector booleans) {
-        long[] values = ((LongValues) booleans).values();
-        int[] rows = new int[booleans.size];
+    public static int[] none() {
+        return NONE;
+    }
+
+    /** The rows below {@code size} that are not among these, which ascend. */
+    public static int[] others(int[] rows, int size) {
+        if (rows.length == size) {
+            return NONE;
+        }
+        byte[] taken = new byte[size];
+        for (int row : rows) {
+            taken[row] = 1;
+        }
+        int[] others = new int[size - rows.length];
+        for (int row = 0, count = 0; count < others.length; row++) {
+            others[count] = row;
+            count += 1 - taken[row];
+        }
+        return others;
+    }
+
+    /** Those of the rows whose bit is clear. */
+    public static int[] without(int[] rows, long @Nullable [] bits) {
+        if (bits == null) {
+            return rows;
+        }
+        int[] kept = new int[rows.length];
         int count = 0;
-        for (int row = 0; row < rows.length; row++) {
+        for (int row : rows) {
+            kept[count] = row;
+            count += (int) (~bits[row >>> 6] >>> row) & 1;
+        }
+        return first(kept, count);
+    }
+
+    public static int[] whereTrue(Vector booleans) {
+        return whereTrue(booleans, booleans.size);
+    }
+
+    public static int[] whereTrue(Vector booleans, int size) {
+        return where(true, booleans, size);
+    }
+
+    /** @param booleans one for each of so many rows, or one for all */
+    public static int[] where(boolean wanted, Vector booleans, int size) {
+        long[] values = ((LongValues) booleans).values();
+        int unwanted = wanted ? 0 : 1;
+        if (booleans.size == 1) {
+            return booleans.isNull(0) || values[0] == unwanted ? NONE : all(size);
+        }
+        int[] rows = new int[size];
+        int count = 0;
+        for (int row = 0; row < size; row++) {
             rows[count] = row;
-            count += booleans.isNull(row) ? 0 : (int) values[row];
+            count += ((int) values[row] ^ unwanted) & 1;
+        }
+        return without(first(rows, count), booleans.nulls);
+    }
+
+    public static int[] where(IntPredicate test, int size) {
+        int[] rows = new int[size];
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            rows[count] = row;
+            count += test.test(row) ? 1 : 0;
         }
         return first(rows, count);
+    }
+
+    /** @param values one for each of so many rows, or one for all */
+    public static int[] whereNull(Vector values, int size) {
+        long[] nulls = values.nulls;
+        if (nulls == null || values.size == 1) {
+            return values.isNull(0) ? all(size) : NONE;
+        }
+        int[] rows = new int[Bits.count(nulls)];
+        int count = 0;
+        for (int row = Bits.nextSet(nulls, 0, size); row < size; row = Bits.nextSet(nulls, row + 1, size)) {
+            rows[count++] = row;
+        }
+        return first(rows, count);
+    }
+
+    /** Booleans that are true in these rows and false in the others, unless they are null. */
+    public static LongValues truths(int[] rows, int size, long @Nullable [] nulls) {
+        long[] values = new long[size];
+        for (int row : rows) {
+            values[row] = 1;
+        }
+        return new LongValues(Representation.BOOLEAN, size, values, nulls);
     }
 }

@@ -48,6 +48,9 @@ public abstract sealed class Vector permits LongValues, ByteValues, BoxedValues 
         for (Vector part : parts) {
             size += part.size;
         }
+        if (size > 0 && parts.getFirst() instanceof ByteValues) {
+            return ByteValues.join(parts, size);
+        }
         var appender = Appender.of(type, size);
         parts.forEach(appender::addAll);
         return appender.vector();

@@ -25,19 +25,19 @@ final class SteadyOffsets {
     /** The offset in seconds, or {@link #UNSTEADY}. It is the same whether the seconds are an instant or a local time. */
     static int near(long seconds, ZoneId zone) {
         return zone instanceof ZoneOffset fixed ? fixed.getTotalSeconds() : near(seconds, of(zone));
-}
+    }
 
-static int near(long seconds, int[] table) {
+    static int near(long seconds, int[] table) {
         long stretch = table.length == 1 ? 0 : (seconds - FIRST_SECOND) >> STRETCH_BITS;
         return stretch < 0 || stretch >= STRETCHES ? UNSTEADY : table[(int) stretch];
     }
 
     static int[] of(ZoneId zone) {
-int[] known = zone instanceof ZoneOffset fixed ? new int[] {fixed.getTotalSeconds()} : TABLES.get(zone);
-return known != null ? known : TABLES.computeIfAbsent(zone, SteadyOffsets::tabulate);
-}
+        int[] known = zone instanceof ZoneOffset fixed ? new int[] {fixed.getTotalSeconds()} : TABLES.get(zone);
+        return known != null ? known : TABLES.computeIfAbsent(zone, SteadyOffsets::tabulate);
+    }
 
-/** A zone that never changes has one stretch. */
+    /** A zone that never changes has one stretch. */
     private static int[] tabulate(ZoneId zone) {
         ZoneRules rules = zone.getRules();
         int[] table = new int[rules.isFixedOffset() ? 1 : STRETCHES];

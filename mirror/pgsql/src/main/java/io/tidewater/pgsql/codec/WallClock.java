@@ -17,12 +17,16 @@ public final class WallClock {
 
     public long toLocal(long instant) {
         int offset = steadyOffset(instant);
-        return offset == SteadyOffsets.UNSTEADY ? DateTimes.toLocal(instant, zone) : instant + offset * DateTimes.MICROS_PER_SECOND;
+        return offset == SteadyOffsets.UNSTEADY
+                ? DateTimes.toLocal(instant, zone)
+                : instant + offset * DateTimes.MICROS_PER_SECOND;
     }
 
     public long toInstant(long local) {
         int offset = steadyOffset(local);
-        return offset == SteadyOffsets.UNSTEADY ? DateTimes.toInstant(local, zone) : local - offset * DateTimes.MICROS_PER_SECOND;
+        return offset == SteadyOffsets.UNSTEADY
+                ? DateTimes.toInstant(local, zone)
+                : local - offset * DateTimes.MICROS_PER_SECOND;
     }
 
     private int steadyOffset(long micros) {

@@ -1,0 +1,99 @@
+package io.tidewater.executor.kernel;
+
+import io.tidewater.base.Work;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.ByteValues;
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.vector.Bits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code IN} and {@code = ANY}. They fail for no value, on which row security relies. */
+public final class ListSearch {
+    /** With no more rows or candidates than this, each row is compared with each candidate. */
+    private static final int FEW = 8;
+
+    private ListSearch() {}
+
+    public static Vector truths(Vector values, Vector candidates) {
+        int[] found = select(values, candidates);
+        long[] unknown = candidates.size() == 0 ? null : values.nulls();
+        if (Selections.whereNull(candidates, candidates.size()).length > 0) {
+            unknown = Bits.allocate(values.size());
+            for (int row : Selections.others(found, values.size())) {
+                Bits.set(unknown, row);
+            }
+        }
+        return Selections.truths(found, values.size(), unknown);
+    }
+
+    /** The rows that equal a candidate. */
+    public static int[] select(Vector values, Vector candidates) {
+        Work.step((long) values.size() + candidates.size());
+        if (values instanceof ByteValues texts && texts.hasFewEntries()) {
+            return Selections.without(texts.rowsWith(select(texts.entries(), candidates)), texts.nulls());
+        } else if (Math.min(values.size(), candidates.size()) > FEW) {
+            return hashed(values, candidates);
+        }
+        int[] rows = new int[values.size()];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            rows[count] = row;
+            count += !values.isNull(row) && isAmong(values, row, candidates) ? 1 : 0;
+        }
+        return Selections.first(rows, count);
+    }
+
+    private static boolean isAmong(Vector values, int row, Vector candidates) {
+        for (int candidate = 0; candidate < candidates.size(); candidate++) {
+            if (values.same(row, candidates, candidate)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int[] hashed(Vector values, Vector candidates) {
+        long[] candidateHashes = new long[candidates.size()];
+        long[] hashes = new long[values.size()];
+        candidates.hashInto(candidateHashes);
+        values.hashInto(hashes);
+        int[] table = new int[4 * Integer.highestOneBit(candidates.size())];
+        for (int candidate = 0; candidate < candidates.size(); candidate++) {
+            table[slot(table, candidates, candidateHashes[candidate], candidates, candidate)] = candidate + 1;
+        }
+        return Selections.where(
+                row -> !values.isNull(row) && table[slot(table, candidates, hashes[row], values, row)] != 0,
+                values.size());
+    }
+
+    /** Where the table has the number, from 1, of a candidate that equals the row; or else where it would. */
+    private static int slot(int[] table, Vector candidates, long hash, Vector values, int row) {
+        int slot = (int) hash & (table.length - 1);
+        while (table[slot] != 0 && !values.same(row, candidates, table[slot] - 1)) {
+            slot = (slot + 1) & (table.length - 1);
+        }
+        return slot;
+    }
+
+    static Vector inArrays(Operands in, SqlType type) {
+        Vector values = in.get(0);
+        Vector arrays = in.get(1);
+        if (arrays.size() == 1) {
+            return inArray(values, arrays.get(0), type);
+        }
+        var truths = Appender.of(SqlType.BOOL, in.size());
+        for (int row = 0; row < in.size(); row++) {
+            truths.add(inArray(values.repeat(row & Operands.mask(values), 1), arrays.get(row), type), 0);
+        }
+        return truths.vector();
+    }
+
+    private static Vector inArray(Vector values, @Nullable Object array, SqlType type) {
+        return array instanceof List<?> candidates
+                ? truths(values, Vector.of(type, candidates))
+                : Vector.repeat(SqlType.BOOL, null, values.size());
+    }
+}

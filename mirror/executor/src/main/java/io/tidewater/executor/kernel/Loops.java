@@ -1,0 +1,63 @@
+package io.tidewater.executor.kernel;
+
+import com.google.common.io.Resources;
+import io.tidewater.executor.vector.LongValues;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loops that apply a function to each row which is not null. Floats come and go as their bits.
+ *
+ * <p>The JVM inlines a call only where it has met one or two classes. So each function that meets many rows gets a copy of the
+ * loops' code for itself.
+ */
+interface Loops {
+    int MIN_ROWS_FOR_COPY = 256;
+
+    Loops SHARED = new PlainLoops();
+
+    ClassValue<Loops> COPIES = new ClassValue<>() {
+        @Override
+        protected Loops computeValue(Class<?> function) {
+            try {
+                byte[] code = Resources.toByteArray(Resources.getResource(PlainLoops.class, "PlainLoops.class"));
+                Class<?> copy =
+                        MethodHandles.lookup().defineHiddenClass(code, true).lookupClass();
+                return copy.asSubclass(Loops.class).getDeclaredConstructor().newInstance();
+            } catch (IOException | ReflectiveOperationException e) {
+                throw new LinkageError("The loops could not be copied", e);
+            }
+        }
+    };
+
+    void mapLongs(LongUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out);
+
+    void mapDoubles(DoubleUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out);
+
+    void zipLongs(LongBinaryOperator function, LongValues left, LongValues right, long @Nullable [] nulls, long[] out);
+
+    void zipDoubles(
+            DoubleBinaryOperator function, LongValues left, LongValues right, long @Nullable [] nulls, long[] out);
+
+    static Loops of(Object function, int rows) {
+        return rows < MIN_ROWS_FOR_COPY ? SHARED : COPIES.get(function.getClass());
+    }
+
+    static long[] map(LongValues in, LongUnaryOperator function) {
+        long[] out = new long[in.size()];
+        of(function, out.length).mapLongs(function, in.values(), in.nulls(), out);
+        return out;
+    }
+
+    /** Either operand may be uniform. */
+    static long[] zip(LongValues left, LongValues right, long @Nullable [] nulls, LongBinaryOperator function) {
+        long[] out = new long[Math.max(left.size(), right.size())];
+        of(function, out.length).zipLongs(function, left, right, nulls, out);
+        return out;
+    }
+}

@@ -1,0 +1,115 @@
+package io.tidewater.executor.kernel;
+
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.value.ValueOrder;
+import io.tidewater.executor.vector.ByteValues;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.vector.Bits;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Comparisons, GREATEST and LEAST. They fail for no value, on which row security relies. */
+final class OrderKernels {
+    private OrderKernels() {}
+
+    static Kernel.Test test(Comparison comparison) {
+        int accepted = (comparison.holds(0) ? 1 : 0) | (comparison.holds(1) ? 2 : 0) | (comparison.holds(-1) ? 4 : 0);
+        return in -> {
+            Vector left = in.get(0);
+            Vector right = in.get(1);
+            if (left instanceof LongValues first
+                    && right instanceof LongValues second
+                    && first.scale() == second.scale()) {
+                return ofLongs(
+                        accepted, ranks(first), Operands.mask(first), ranks(second), Operands.mask(second), in.size());
+            } else if (left instanceof ByteValues texts && right.size() == 1) {
+                return ofBytes(comparison, texts, (ByteValues) right);
+            } else if (right instanceof ByteValues texts && left.size() == 1) {
+                return ofBytes(comparison.mirrored(), texts, (ByteValues) left);
+            }
+            long[] nulls = in.nulls();
+            return Selections.where(
+                    row -> (nulls == null || !Bits.get(nulls, row))
+                            && comparison.holds(
+                                    left.compare(row & Operands.mask(left), right, row & Operands.mask(right))),
+                    in.size());
+        };
+    }
+
+    private static long[] ranks(LongValues values) {
+        return values.representation() == Representation.FLOAT
+                ? Loops.map(values, bits -> ValueOrder.rank(Double.longBitsToDouble(bits)))
+                : values.values();
+    }
+
+    /**
+     * It has no branch that depends on the values, since half of those could be mispredicted.
+     *
+     * @param accepted bit 0 for equal, 1 for greater and 2 for less
+     */
+    private static int[] ofLongs(int accepted, long[] lefts, int leftMask, long[] rights, int rightMask, int size) {
+        int[] rows = new int[size];
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            long left = lefts[row & leftMask];
+            long right = rights[row & rightMask];
+            long difference = left - right;
+            long differs = (difference | -difference) >>> 63;
+            long less = (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+            rows[count] = row;
+            count += (accepted >> (int) (differs + less)) & 1;
+        }
+        return Selections.first(rows, count);
+    }
+
+    private static int[] ofBytes(Comparison comparison, ByteValues texts, ByteValues uniform) {
+        byte[] other = uniform.data();
+        int start = uniform.start(0);
+        int end = uniform.end(0);
+        boolean equal = comparison == Comparison.EQUAL;
+        return TextKernels.select(
+                texts,
+                comparison.needsOrder()
+                        ? (data, from, to) ->
+                                comparison.holds(Arrays.compareUnsigned(data, from, to, other, start, end)) ? 1 : 0
+                        : (data, from, to) -> Arrays.equals(data, from, to, other, start, end) == equal ? 1 : 0);
+    }
+
+    static int[] distinct(Operands in) {
+        Vector left = in.get(0);
+        Vector right = in.get(1);
+        return Selections.where(
+                row -> !left.same(row & Operands.mask(left), right, row & Operands.mask(right)), in.size());
+    }
+
+    static @Nullable Vector extreme(Operands in, int sign) {
+        long[] best = new long[in.size()];
+        long[] nulls = Bits.allSet(in.size());
+        Arrays.fill(best, sign > 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+        if (!(in.get(0) instanceof LongValues first)) {
+            return null;
+        }
+        for (int i = 0; i < in.count(); i++) {
+            if (!(in.get(i) instanceof LongValues next) || next.scale() != first.scale()) {
+                return null;
+            }
+            long[] values = Conversions.asBoxed(next).values();
+            int mask = Operands.mask(next);
+            for (int row = 0; row < best.length; row++) {
+                if (!next.isNull(row & mask)) {
+                    best[row] = sign > 0
+                            ? Math.max(best[row], values[row & mask])
+                            : Math.min(best[row], values[row & mask]);
+                    nulls[row >>> 6] &= ~(1L << row);
+                }
+            }
+        }
+        long[] absent = Bits.count(nulls) == 0 ? null : nulls;
+        return first.representation() == Representation.DECIMAL
+                ? LongValues.decimals(best.length, best, absent, first.scale(), null)
+                : new LongValues(Representation.INTEGER, best.length, best, absent);
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidewater.executor.kernel;
+
+import io.tidewater.base.Work;
+import io.tidewater.dialect.value.Utf8Spans;
+import io.tidewater.executor.vector.ByteValues;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of text that work on its bytes, and make no strings. */
+final class TextKernels {
+    /** Many rows can share one long text, so it is bytes that are counted between two notes to the {@link Work}. */
+    private static final int BYTES_BETWEEN_STEPS = 1 << 16;
+
+    private TextKernels() {}
+
+    /** The rows that pass a test which fails for no text. Null rows may be among them. */
+    static int[] select(ByteValues texts, Utf8Spans.Reader test) {
+        if (texts.hasFewEntries()) {
+            return texts.rowsWith(select(texts.entries(), test));
+        }
+        return Selections.whereTrue(measure(texts, test), texts.size());
+    }
+
+    static LongValues measure(ByteValues texts, Utf8Spans.Reader reader) {
+        long[] out = new long[texts.size()];
+        long unnoted = 0;
+        for (int row = 0; row < out.length; row++) {
+            if (!texts.isNull(row)) {
+                int start = texts.start(row);
+                int end = texts.end(row);
+                out[row] = reader.read(texts.data(), start, end);
+                unnoted += end - start;
+                if (unnoted > BYTES_BETWEEN_STEPS) {
+                    Work.step(unnoted);
+                    unnoted = 0;
+                }
+            }
+        }
+        return new LongValues(Representation.INTEGER, out.length, out, texts.nulls());
+    }
+
+    static ByteValues parts(ByteValues texts, Utf8Spans.Reader cutter) {
+        long[] spans = measure(texts, cutter).values();
+        int[] offsets = new int[spans.length + 1];
+        for (int row = 0; row < spans.length; row++) {
+            offsets[row + 1] = Math.addExact(offsets[row], Utf8Spans.end(spans[row]) - Utf8Spans.start(spans[row]));
+        }
+        byte[] data = allocate(offsets);
+        for (int row = 0; row < spans.length; row++) {
+            System.arraycopy(
+                    texts.data(), Utf8Spans.start(spans[row]), data, offsets[row], offsets[row + 1] - offsets[row]);
+        }
+        return new ByteValues(Representation.TEXT, spans.length, data, offsets, spans.length, null, texts.nulls());
+    }
+
+    /** Null unless all the text is ASCII. */
+    static @Nullable Vector asciiCase(ByteValues texts, boolean upper) {
+        ByteValues copy = parts(texts, (_, from, to) -> Utf8Spans.span(from, to));
+        byte[] data = copy.data();
+        int first = upper ? 'a' : 'A';
+        int last = upper ? 'z' : 'Z';
+        int seen = 0;
+        for (int at = 0; at < data.length; at++) {
+            int letter = data[at];
+            int inRange = ((first - 1 - letter) & (letter - last - 1)) >> Byte.SIZE;
+            data[at] = (byte) (letter ^ (inRange & ('a' - 'A')));
+            seen |= letter;
+        }
+        return seen < 0 ? null : copy;
+    }
+
+    /** @param nulls the rows whose result is null. In the others, a null operand counts as empty. */
+    static Vector concatenate(Operands in, long @Nullable [] nulls) {
+        int[] offsets = new int[in.size() + 1];
+        for (int i = 0; i < in.count(); i++) {
+            var texts = (ByteValues) in.get(i);
+            int mask = Operands.mask(texts);
+            for (int row = 0; row < in.size(); row++) {
+                offsets[row + 1] = Math.addExact(offsets[row + 1], length(texts, row & mask));
+            }
+        }
+        for (int row = 0; row < in.size(); row++) {
+            offsets[row + 1] = Math.addExact(offsets[row + 1], offsets[row]);
+        }
+        byte[] data = allocate(offsets);
+        int[] ends = offsets.clone();
+        for (int i = 0; i < in.count(); i++) {
+            var texts = (ByteValues) in.get(i);
+            int mask = Operands.mask(texts);
+            for (int row = 0; row < in.size(); row++) {
+                int length = length(texts, row & mask);
+                System.arraycopy(texts.data(), texts.start(row & mask), data, ends[row], length);
+                ends[row] += length;
+            }
+        }
+        return new ByteValues(Representation.TEXT, in.size(), data, offsets, in.size(), null, nulls);
+    }
+
+    private static int length(ByteValues texts, int row) {
+        return texts.isNull(row) ? 0 : texts.end(row) - texts.start(row);
+    }
+
+    private static byte[] allocate(int[] offsets) {
+        int length = offsets[offsets.length - 1];
+        Work.charge(length);
+        return new byte[length];
+    }
+}
