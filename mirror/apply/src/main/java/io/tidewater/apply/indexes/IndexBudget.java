@@ -1,6 +1,5 @@
 package io.tidewater.apply.indexes;
 
-import io.tidewater.apply.work.Limits;
 import io.tidewater.table.state.IndexDefinition.Origin;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -14,9 +13,12 @@ import java.util.stream.Stream;
  *
  * @param factor of the tables' bytes
  */
-record IndexBudget(Limits limits, double factor) {
+record IndexBudget(double factor) {
     /** Indexes may pass the budget by this factor before one is dropped, so that a low estimate does not build it over and over. */
     private static final double SLACK = 1.25;
+
+    /** Rows in the order of their keys may compress to nearly nothing, which they do in no other. */
+    private static final int LEAST_ROW_BYTES = 12;
 
     /** What is left beside the indexes that count, once they are built. */
     long room(MirrorState state, Predicate<PlacedIndex> counts) {
@@ -41,12 +43,11 @@ record IndexBudget(Limits limits, double factor) {
                                 .thenComparingLong(placed -> placed.definition().usedMillis()));
     }
 
-    /** Tables count as one full file at least. Small ones may compress to nearly nothing, and their indexes cost as little. */
     private long bytes(MirrorState state) {
-        long tables = state.tables().values().stream()
-                .mapToLong(IndexBudget::storedBytes)
-                .sum();
-        return (long) (factor * Math.max(tables, limits.fileBytes()));
+        return (long) (factor
+                * state.tables().values().stream()
+                        .mapToLong(table -> Math.max(storedBytes(table), LEAST_ROW_BYTES * table.liveRows()))
+                        .sum());
     }
 
     private static long bytesWhenBuilt(PlacedIndex placed) {

@@ -67,7 +67,7 @@ public final class IndexChooser {
     public IndexChooser(Workbench bench, Committer committer, double budgetFactor) {
         this.bench = bench;
         this.committer = committer;
-        budget = new IndexBudget(bench.limits(), budgetFactor);
+        budget = new IndexBudget(budgetFactor);
         designer = new IndexDesigner(bench, budget);
     }
 

@@ -3,10 +3,13 @@ package io.tidewater.apply.indexes;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.ColumnChunk;
+import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.ColumnVector;
@@ -45,6 +48,9 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
 
     /** Sorting by another column spoils the order that makes keys and times small. */
     private static final int DISORDER_BYTES = 2;
+
+    /** Each page has its own dictionaries. */
+    private static final double SMALL_PAGES_FACTOR = 1.25;
 
     /** The table has at least one file. */
     static IndexSample take(Workbench bench, TableState table, Column column) {
@@ -93,11 +99,20 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
         double stored = heldColumnIds.stream()
                 .map(group()::chunk)
                 .filter(Objects::nonNull)
-                .mapToLong(chunk -> chunk.length()
-                        + (long) DISORDER_BYTES
-                                * (group().rows() - chunk.stats().nullCount()))
+                .mapToDouble(this::sortedBytes)
                 .sum();
         return (long) (table.liveRows() * (stored / group().rows() + POINTER_BYTES));
+    }
+
+    /** In any order, numbers take no more bits than their range has, and strings about what they do now. */
+    private double sortedBytes(ColumnChunk chunk) {
+        ColumnStats stats = chunk.stats();
+        if (stats.min() instanceof Value.OfLong(long min) && stats.max() instanceof Value.OfLong(long max)) {
+            double values = (double) group().rows() - stats.nullCount();
+            double packed = values * (Long.SIZE - Long.numberOfLeadingZeros(max - min)) / Byte.SIZE;
+            return Math.clamp(packed, chunk.length(), chunk.length() + DISORDER_BYTES * values);
+        }
+        return SMALL_PAGES_FACTOR * chunk.length();
     }
 
     private boolean isWithin(Column column, long bytes) {
