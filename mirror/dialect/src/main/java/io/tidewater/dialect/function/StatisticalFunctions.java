@@ -10,6 +10,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Numerics;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The spread of exact numbers, and aggregates of rank. */
 public final class StatisticalFunctions {
@@ -124,6 +125,7 @@ public final class StatisticalFunctions {
         Expr all = site.at(0).constant() instanceof List<?> fractions
                         && !fractions.isEmpty()
                         && fractions.size() <= FEW_FRACTIONS
+                        && fractions.stream().allMatch(each -> each == null || isFraction(each))
                 ? Core.array(
                         type,
                         fractions.stream()
@@ -139,10 +141,15 @@ public final class StatisticalFunctions {
         }
         Expr value = site.arguments().getLast();
         Expr percentile = site.aggregate(function, value.type(), value, fraction);
-        // A bad fraction fails even if there are no rows.
-        return fraction.constant() instanceof Double share && share >= 0 && share <= 1
+        // A bad fraction fails even for an empty group, but not if there is no group.
+        return isFraction(fraction.constant())
                 ? percentile
-                : Core.ifPresent(site.call("#fraction", fraction), percentile);
+                : Core.ifPresent(
+                        site.inline("CASE WHEN $2 >= 0 THEN \"#fraction\"($1) END", fraction, size(site)), percentile);
+    }
+
+    private static boolean isFraction(@Nullable Object value) {
+        return value instanceof Double share && share >= 0 && share <= 1;
     }
 
     private static Expr discrete(Site site, Expr fraction) {

@@ -227,3 +227,5 @@ SELECT * FROM (SELECT id, sum(id::float8) OVER (ORDER BY id) AS total, rank() OV
 SELECT t.id, total FROM (SELECT id, avg(id::float8) OVER (ORDER BY id) AS total FROM pairs) t JOIN pairs p ON p.id = t.id WHERE p.id > 4
 SELECT * FROM (SELECT id, sum(sum(id::float8)) OVER (ORDER BY id) FROM pairs GROUP BY id) t WHERE id = 5
 SELECT p.id, t.* FROM pairs p, LATERAL (SELECT id, sum(id::float8) OVER (ORDER BY id) FROM pairs WHERE id <= p.id) t WHERE t.id = 4
+SELECT percentile_cont('{-Infinity,0.1,Infinity}'::float8[]) WITHIN GROUP (ORDER BY id) FILTER (WHERE false) FROM pairs
+SELECT percentile_disc(2) WITHIN GROUP (ORDER BY id) FROM pairs WHERE id < -1000 GROUP BY a
