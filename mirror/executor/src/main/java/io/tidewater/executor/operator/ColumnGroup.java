@@ -1,0 +1,189 @@
+package io.tidewater.executor.operator;
+
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.vector.Bits;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+/** Columns that come from one step, at the rows that later steps have chosen. Each is made when it is first read. */
+final class ColumnGroup {
+    /** Makes the step's columns. */
+    interface Source {
+        /** @param rows as the {@link Access} allows, or null for all */
+        IntFunction<Vector> at(int @Nullable [] rows, boolean padded);
+    }
+
+    /** For which rows a source may be asked. */
+    enum Access {
+        /** For any, in any order, and if they are padded for nulls at -1. */
+        ANY_ROWS,
+        /** For distinct rows in ascending order. It may fail on a row that no later step has chosen. */
+        CHOSEN_ROWS,
+        /** Likewise, but it fails on none, and costs least for all. */
+        STORED_ROWS
+    }
+
+    private final Slot[] slots;
+    private final Source source;
+    private final Access access;
+    private final int sourceSize;
+    private final ColumnGroup root;
+    private final @Nullable ColumnGroup parent;
+    /** Its rows among the parent's. */
+    private final int @Nullable [] choice;
+
+    private final boolean padded;
+    /** Its rows among the source's. */
+    private int @Nullable [] origins;
+
+    private @Nullable Vector @Nullable [] vectors;
+    private @Nullable IntFunction<Vector> maker;
+
+    ColumnGroup(Slot[] slots, int size, Access access, Source source) {
+        this.slots = slots;
+        this.source = source;
+        this.access = access;
+        sourceSize = size;
+        root = this;
+        parent = null;
+        choice = null;
+        padded = false;
+    }
+
+    private ColumnGroup(ColumnGroup parent, int[] choice, boolean pads) {
+        slots = parent.slots;
+        source = parent.source;
+        access = parent.access;
+        sourceSize = parent.sourceSize;
+        root = parent.root;
+        this.parent = parent;
+        this.choice = choice;
+        padded = pads || parent.padded;
+    }
+
+    static ColumnGroup of(Slot[] slots, int size, Vector[] vectors) {
+        var group = new ColumnGroup(slots, size, Access.STORED_ROWS, (_, _) -> {
+            throw new IllegalStateException("All its columns are made");
+        });
+        group.vectors = vectors;
+        return group;
+    }
+
+    /** @param pads whether -1 may stand for a row of nulls */
+    ColumnGroup take(int[] rows, boolean pads) {
+        return new ColumnGroup(this, rows, pads);
+    }
+
+    /** Null if it has no such column. */
+    @Nullable
+    @SuppressWarnings("ReferenceEquality") // A slot is equal only to itself.
+    Vector column(Slot slot) {
+        for (int index = 0; index < slots.length; index++) {
+            if (slots[index] == slot) {
+                return column(index);
+            }
+        }
+        return null;
+    }
+
+    /** For each of its rows, the source's. */
+    int[] origins() {
+        if (origins == null) {
+            if (parent == null || choice == null) {
+                origins = Selections.all(sourceSize);
+            } else if (parent.parent == null) {
+                origins = choice;
+            } else {
+                origins = padded ? composePadded(parent.origins(), choice) : Selections.compose(parent.origins(), choice);
+            }
+        }
+        return origins;
+    }
+
+    private Vector column(int index) {
+        Vector vector = made(index);
+        if (vector == null) {
+            vector = make(index);
+            if (vectors == null) {
+                vectors = new Vector[slots.length];
+            }
+            vectors[index] = vector;
+        }
+        return vector;
+    }
+
+    private @Nullable Vector made(int index) {
+        return vectors == null ? null : vectors[index];
+    }
+
+    private Vector make(int index) {
+        if (parent != null && choice != null) {
+            boolean fromRoot = root.made(index) != null || (access == Access.STORED_ROWS && 4L * choice.length >= sourceSize);
+            if (fromRoot && parent.made(index) == null) {
+                return pick(root.column(index), origins());
+            }
+            for (ColumnGroup earlier = parent; earlier != null; earlier = earlier.parent) {
+                if (earlier.made(index) != null) {
+                    return pick(parent.column(index), choice);
+                }
+            }
+        }
+        if (maker == null) {
+            maker = parent == null ? source.at(null, false) : makerAt(origins());
+        }
+        return maker.apply(index);
+    }
+
+    private IntFunction<Vector> makerAt(int[] rows) {
+        if (access == Access.ANY_ROWS) {
+            return source.at(rows, padded);
+        } else if (isAscending(rows)) {
+            return source.at(rows, false);
+        }
+        long[] chosen = Bits.allocate(sourceSize);
+        for (int row : rows) {
+            if (row >= 0) {
+                Bits.set(chosen, row);
+            }
+        }
+        int[] distinct = new int[Bits.count(chosen)];
+        int[] before = new int[chosen.length];
+        for (int word = 0, count = 0; word < chosen.length; word++) {
+            before[word] = count;
+            for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
+                distinct[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        int[] places = new int[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            int row = rows[i];
+            places[i] = row < 0 ? -1 : before[row / Long.SIZE] + Long.bitCount(chosen[row / Long.SIZE] & ((1L << row) - 1));
+        }
+        IntFunction<Vector> once = source.at(distinct, false);
+        return index -> pick(once.apply(index), places);
+    }
+
+    private Vector pick(Vector vector, int[] rows) {
+        return padded ? vector.takeOrNull(rows) : vector.take(rows);
+    }
+
+    private static boolean isAscending(int[] rows) {
+        int last = -1;
+        for (int row : rows) {
+            if (row <= last) {
+                return false;
+            }
+            last = row;
+        }
+        return true;
+    }
+
+    private static int[] composePadded(int[] first, int[] then) {
+        int[] rows = new int[then.length];
+        for (int i = 0; i < rows.length; i++) {
+            rows[i] = then[i] < 0 ? -1 : first[then[i]];
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,362 @@
+package io.tidewater.executor.operator;
+
+import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Barrier;
+import io.tidewater.dialect.plan.CommonTable;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.expression.CompiledExpression;
+import io.tidewater.executor.expression.ExpressionCompiler;
+import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.plan.Plan.Projection;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.executor.operator.PlanFacts.Trait;
+
+/** Turns one query's steps into operators. The rows of a step have owners exactly if it is correlated. */
+final class PlanCompiler {
+    /** So that a run needs little stack. */
+    private static final int MAX_DEPTH = 200;
+
+    /** A recursion whose later rounds are being compiled. See {@link Recursion}. */
+    private record OpenRecursion(int place, List<Integer> placesOfRound, int nesting) {}
+
+    private final List<ScanPlan> scans;
+    private final UsedSlots used;
+    private final PlanFacts facts;
+    private final ExpressionCompiler expressions = new ExpressionCompiler();
+    private final List<Operand> operands = new ArrayList<>();
+    private final Map<Slot, Integer> columns = new HashMap<>();
+    private final IdentityHashMap<Plan, Operator> steps = new IdentityHashMap<>();
+    private final IdentityHashMap<Plan, List<Projection>> subqueries = new IdentityHashMap<>();
+    private final Map<CommonTable, Operator> commonTables = new HashMap<>();
+    private final Map<CommonTable, OpenRecursion> recursions = new HashMap<>();
+    /** The first belong to the scans. */
+    private int places;
+    /** How many correlated steps lie around the one at hand. */
+    private int nesting;
+
+    PlanCompiler(Plan.Select query, List<ScanPlan> scans) {
+        this.scans = scans;
+        places = scans.size();
+        used = new UsedSlots(query);
+        facts = new PlanFacts(query, used);
+        if (facts.of(query).depth() > MAX_DEPTH) {
+            throw tooDeep();
+        }
+    }
+
+    static NotCompilable tooDeep() {
+        return new NotCompilable("over " + MAX_DEPTH + " nested steps and expressions");
+    }
+
+    PlanFacts facts() {
+        return facts;
+    }
+
+    UsedSlots used() {
+        return used;
+    }
+
+    List<Operand> operands() {
+        return List.copyOf(operands);
+    }
+
+    /** How many things a run {@linkplain QueryRun#keep keeps}. */
+    int places() {
+        return places;
+    }
+
+    Operator step(Plan step) {
+        Operator known = steps.get(step);
+        if (known == null) {
+            Work.step(Footprint.OBJECT);
+            known = switch (step) {
+                case Plan.Scan scan -> scan(scan);
+                case Plan.Join join -> new JoinCompiler(this).compile(join, List.of(), isCorrelated(join));
+                case Plan.Values values -> values(values);
+                case Plan.Series series -> new IntegerSeries(series.slot(), series.expressions());
+                case Plan.Combination both -> combination(both);
+                case Plan.Reference reference -> reference(reference);
+                case Plan.Grouping grouping -> grouping(grouping);
+                case Plan.Select select -> select(select);
+            };
+            steps.put(step, known);
+        }
+        return known;
+    }
+
+    /** Keeps an uncorrelated step's rows, if it stands where it may be asked for them again. */
+    Operator reusing(Operator step, PlanFacts.Facts of) {
+        return nesting > 0 || !recursions.isEmpty() ? once(step, of) : step;
+    }
+
+    /** Compiles a step that runs for outer rows of its own. */
+    Correlated correlated(Set<Slot> outer, boolean mayShare, Supplier<Operator> step) {
+        nesting++;
+        Operator compiled = step.get();
+        nesting--;
+        return new Correlated(compiled, outer, mayShare);
+    }
+
+    Formula formula(Expr value) {
+        return new Formula(expression(value));
+    }
+
+    List<Formula> formulas(List<Expr> values) {
+        return values.stream().map(this::formula).toList();
+    }
+
+    CompiledExpression expression(Expr value) {
+        return expressions.compile(withSlotsForSubqueries(value), this::column);
+    }
+
+    private int column(Slot slot) {
+        return columns.computeIfAbsent(slot, _ -> {
+            operands.add((rows, _) -> rows.column(slot));
+            return operands.size() - 1;
+        });
+    }
+
+    private Expr withSlotsForSubqueries(Expr value) {
+        if (!(value instanceof Expr.Subquery subquery)) {
+            return !value.isKnownEarly() && value.contains(Expr.Subquery.class::isInstance) ? value.map(this::withSlotsForSubqueries) : value;
+        }
+        List<Projection> alike = subqueries.computeIfAbsent(subquery.query(), _ -> new ArrayList<>());
+        for (Projection known : alike) {
+            if (known.value().equals(subquery)) {
+                return known.slot();
+            }
+        }
+        var slot = new Slot(subquery.type());
+        var operand = new SubqueryValue(subquery, subquery(subquery), formula(subquery.operand()));
+        columns.put(slot, operands.size());
+        operands.add(operand);
+        alike.add(new Projection(slot, subquery));
+        return slot;
+    }
+
+    private Correlated subquery(Expr.Subquery subquery) {
+        Plan.Select query = subquery.query();
+        PlanFacts.Facts of = facts.of(query);
+        if (!of.isCorrelated()) {
+            Operator rows = switch (subquery.form()) {
+                case EXISTS -> Arrange.firstRows(step(query), 1);
+                case SCALAR -> query.hasAtMostOneRow() ? step(query) : Arrange.firstRows(step(query), 2);
+                case ANY -> step(query);
+            };
+            return new Correlated(once(rows, of), Set.of(), true);
+        }
+        boolean anyRowServes = subquery.form() == Expr.Subquery.Form.EXISTS
+                && !Barrier.cutsRows(query)
+                && used.among(query.outputs()).isEmpty();
+        return correlated(
+                of.outer(),
+                of.has(Trait.TABLE) && !of.has(Trait.VOLATILE),
+                () -> anyRowServes ? new JoinCompiler(this).someRowOfEachOwner(query.from(), query.where()) : step(query));
+    }
+
+    private boolean isCorrelated(Plan step) {
+        return facts.of(step).isCorrelated();
+    }
+
+    private Operator once(Operator step, PlanFacts.Facts of) {
+        int place = places++;
+        of.rounds().forEach(table -> Objects.requireNonNull(recursions.get(table)).placesOfRound.add(place));
+        return new Once(step, place);
+    }
+
+    private Operator scan(Plan.Scan scan) {
+        ScanPlan planned = scans.stream()
+                .filter(each -> each.step().slots().equals(scan.slots()) && each.step().equals(scan))
+                .findFirst()
+                .orElseThrow(() -> new NotCompilable("a table that its answer does not depend on"));
+        List<Relation.Attribute> delivered = Lists.transform(planned.outputs(), ScanPlan.Output::column);
+        Slot[] slots = used.of(scan);
+        int[] indexes = Arrays.stream(slots).mapToInt(slot -> delivered.indexOf(scan.column(slot))).toArray();
+        if (Arrays.stream(indexes).anyMatch(index -> index < 0)) {
+            throw new NotCompilable("a column that its answer does not depend on");
+        }
+        return new TableRead(planned.index(), slots, indexes);
+    }
+
+    private Operator values(Plan.Values values) {
+        Operator each = isCorrelated(values) ? Operator.OUTER_ROWS : Operator.ONE_ROW;
+        Slot[] slots = values.slots().toArray(Slot[]::new);
+        int size = values.rows().size();
+        if (values.expressions().stream().allMatch(Expr.Constant.class::isInstance)) {
+            Vector[] constants = new Vector[slots.length];
+            Arrays.setAll(constants, i -> Vector.of(slots[i].type(), values.rows().stream().map(row -> row.get(i).constant()).toList()));
+            return (_, _, _) -> RowSet.of(size, slots, constants);
+        }
+        List<Operator> rows = new ArrayList<>();
+        for (List<Expr> row : values.rows()) {
+            rows.add(new Project(each, IntStream.range(0, slots.length).mapToObj(i -> new Projection(slots[i], row.get(i))).toList(), this));
+        }
+        return new Append(rows, slots);
+    }
+
+    private Operator combination(Plan.Combination both) {
+        Operator left = arm(both.left(), both);
+        Operator right = arm(both.right(), both);
+        if (UsedSlots.appends(both)) {
+            return new Append(List.of(left, right), used.of(both));
+        } else if (both.operator() == Query.SetOperator.UNION) {
+            throw new IllegalArgumentException("Only a recursion has a UNION that is no grouping");
+        }
+        return new CompareSets(left, right, used.of(both), both.operator() == Query.SetOperator.INTERSECT, both.all());
+    }
+
+    private Operator arm(Plan.Select arm, Plan.Combination of) {
+        return isCorrelated(of) ? new JoinCompiler(this).compile(arm, List.of(), true) : step(arm);
+    }
+
+    private Operator reference(Plan.Reference reference) {
+        Operator table = commonTable(reference.table());
+        Slot[] slots = used.of(reference);
+        List<Slot> all = reference.table().plan().slots();
+        Slot[] from = Arrays.stream(slots).map(slot -> all.get(reference.slots().indexOf(slot))).toArray(Slot[]::new);
+        return (run, outer, prefix) -> table.run(run, outer, prefix).renamed(from, slots);
+    }
+
+    private Operator commonTable(CommonTable table) {
+        Plan plan = table.plan();
+        OpenRecursion open = recursions.get(table);
+        if (open != null) {
+            if (isCorrelated(plan) && open.nesting != nesting) {
+                throw new NotCompilable("a correlated recursion that reads itself in a lateral item");
+            }
+            return (run, _, _) -> (RowSet) Objects.requireNonNull(run.kept(open.place));
+        }
+        Operator rows = commonTables.get(table);
+        if (rows == null) {
+            rows = table.isRecursive() ? recursion(table, (Plan.Combination) plan) : step(plan);
+            if (!isCorrelated(plan)) {
+                rows = used.hasSeveralReaders(table) ? once(rows, facts.of(plan)) : rows;
+            } else if (facts.of(plan).has(Trait.VOLATILE)) {
+                throw new NotCompilable("a volatile WITH query that reads an outer row");
+            }
+            commonTables.put(table, rows);
+        }
+        return rows;
+    }
+
+    private Operator recursion(CommonTable table, Plan.Combination union) {
+        Operator start = arm(union.left(), union);
+        var open = new OpenRecursion(places++, new ArrayList<>(), nesting);
+        recursions.put(table, open);
+        Operator next = arm(union.right(), union);
+        recursions.remove(table);
+        return new Recursion(start, next, used.of(union), !union.all(), open.place, List.copyOf(open.placesOfRound));
+    }
+
+    private Operator grouping(Plan.Grouping grouping) {
+        boolean correlated = isCorrelated(grouping);
+        var calls = new ArrayList<>(used.among(grouping.aggregates()));
+        Operator rows = inTurn(new JoinCompiler(this).compile(grouping.from(), grouping.where(), correlated), grouping.from(), calls);
+        return new GroupBy(rows, correlated, grouping, calls, this);
+    }
+
+    /** The keys of a usual order do not tell the arms of a UNION ALL apart. There it has the calls go by the rows' places instead. */
+    private Operator inTurn(Operator rows, Plan from, List<Projection> calls) {
+        if (!facts.of(from).has(Trait.UNION_ALL)) {
+            return rows;
+        }
+        var place = new Slot(SqlType.INT8);
+        boolean changed = false;
+        for (int i = 0; i < calls.size(); i++) {
+            var call = (Aggregate) calls.get(i).value();
+            List<SortKey> order = new ArrayList<>(call.order());
+            if (!call.clauses().distinct() && order.removeIf(SortKey::usual)) {
+                order.add(SortKey.ascending(place).asUsual());
+                calls.set(i, new Projection(calls.get(i).slot(), call.ordered(order)));
+                changed = true;
+            }
+        }
+        return changed ? numbered(rows, place) : rows;
+    }
+
+    private static Operator numbered(Operator rows, Slot place) {
+        return (run, outer, prefix) -> rows.run(run, outer, prefix).numbered(place);
+    }
+
+    private Operator select(Plan.Select select) {
+        boolean correlated = isCorrelated(select);
+        Plan.Arrangement arrangement = select.arrangement();
+        List<Projection> outputs = used.among(select.outputs());
+        List<SortKey> order = UsedSlots.orderOf(select);
+        List<Expr> values = new ArrayList<>(Lists.transform(outputs, Projection::value));
+        values.addAll(Lists.transform(order, SortKey::value));
+        values.addAll(arrangement.distinctOn());
+
+        Operator rows = new JoinCompiler(this).compile(select.from(), select.where(), correlated);
+        List<Projection> windows = takeOut(values, Aggregate.class::isInstance);
+        rows = windows.isEmpty() ? rows : new AddWindows(inTurn(rows, select.from(), windows), correlated, windows, this);
+        for (Projection place : takeOut(values, Sequence::isPlace)) {
+            rows = numbered(rows, place.slot());
+        }
+        for (List<Projection> sets; !(sets = takeOut(values, PlanCompiler::isInnermostSet)).isEmpty(); ) {
+            rows = new Expand(rows, sets, this);
+        }
+        if (!order.isEmpty() || !arrangement.distinctOn().isEmpty() || Barrier.cutsRows(select)) {
+            if (facts.of(List.of(arrangement.limit(), arrangement.offset())).isCorrelated()) {
+                throw new NotCompilable("a limit that reads an outer row");
+            }
+            List<Formula> keys = formulas(values.subList(outputs.size(), values.size()));
+            rows = new Arrange(
+                    rows, keys.subList(order.size(), keys.size()), order, keys.subList(0, order.size()),
+                    count(arrangement.limit(), Long.MAX_VALUE), count(arrangement.offset(), 0), correlated);
+        }
+        return new Project(rows, IntStream.range(0, outputs.size()).mapToObj(i -> new Projection(outputs.get(i).slot(), values.get(i))).toList(), this);
+    }
+
+    private ToLongFunction<QueryRun> count(Expr rows, long ifNull) {
+        if (rows instanceof Expr.Constant) {
+            long fixed = rows.constant() instanceof Long given ? given : ifNull;
+            return _ -> fixed;
+        }
+        Formula formula = formula(rows);
+        return run -> formula.evaluate(RowSet.ONE_ROW, run).get(0) instanceof Long given ? given : ifNull;
+    }
+
+    private static boolean isInnermostSet(Expr value) {
+        return (value.isCallOf(Core.UNNEST) || value.isCallOf(Core.ORDINALS)) && !Core.returnsSet(value.children().getFirst());
+    }
+
+    /** Puts a slot in place of each outermost part of the values that passes the test. */
+    private static List<Projection> takeOut(List<Expr> values, Predicate<Expr> test) {
+        Map<Expr, Projection> found = new LinkedHashMap<>();
+        values.replaceAll(value -> takeOut(value, test, found));
+        return new ArrayList<>(found.values());
+    }
+
+    private static Expr takeOut(Expr value, Predicate<Expr> test, Map<Expr, Projection> found) {
+        if (test.test(value)) {
+            return found.computeIfAbsent(value, _ -> new Projection(new Slot(value.type()), value)).slot();
+        }
+        return !value.isKnownEarly() && value.contains(test) ? value.map(child -> takeOut(child, test, found)) : value;
+    }
+}

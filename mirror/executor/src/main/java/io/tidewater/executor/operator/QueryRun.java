@@ -1,0 +1,76 @@
+package io.tidewater.executor.operator;
+
+import io.tidewater.base.Work;
+import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.scan.Scan;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+/** All that changes while a compiled query runs, on one thread. */
+final class QueryRun extends Evaluation {
+    /** All steps together may handle so many times the rows that any one may. */
+    private static final int STEPS = 16;
+    /** What a step costs even for no rows. */
+    private static final int ROWS_PER_STEP = 32;
+
+    private final List<Operand> operands;
+    private final IntFunction<Scan> scans;
+    private final long maxRows;
+    private final Runnable betweenSteps;
+    private final @Nullable Object[] kept;
+    private long scanned;
+    private long handled;
+
+    QueryRun(Evaluator evaluator, List<Operand> operands, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps, int places) {
+        super(evaluator);
+        this.operands = operands;
+        this.scans = scans;
+        this.maxRows = Math.min(maxRows, Integer.MAX_VALUE / STEPS);
+        this.betweenSteps = betweenSteps;
+        kept = new Object[places];
+    }
+
+    Operand operand(int column) {
+        return operands.get(column);
+    }
+
+    Scan scan(int index) {
+        return scans.apply(index);
+    }
+
+    /** Ends the run if no step may have so many rows. */
+    void admit(long rows) {
+        if (rows > maxRows || handled > STEPS * maxRows) {
+            throw new TooLarge();
+        }
+        betweenSteps.run();
+    }
+
+    /** To be called before a step works on so many rows, or makes them. */
+    void handle(long rows) {
+        handled += rows + ROWS_PER_STEP;
+        admit(rows);
+        Work.charge(Long.BYTES * rows);
+    }
+
+    /** As {@link #handle}, for rows that are never all held at once. */
+    void examine(long rows) {
+        handled += rows + ROWS_PER_STEP;
+        admit(0);
+    }
+
+    void noteScanned(int rows) {
+        scanned += rows;
+        admit(scanned);
+    }
+
+    @Nullable
+    Object kept(int place) {
+        return kept[place];
+    }
+
+    void keep(int place, @Nullable Object state) {
+        kept[place] = state;
+    }
+}
