@@ -23,6 +23,10 @@
       <artifactId>tidewater-dialect</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-executor</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>

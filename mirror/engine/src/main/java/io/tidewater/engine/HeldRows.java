@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A whole result on the heap. Many sessions may read it. */
-record HeldRows(List<DuckType> types, List<Batch> batches, int bytes) implements Outcome {
+public record HeldRows(List<DuckType> types, List<Batch> batches, int bytes) implements Outcome {
     Answer open(Runnable onClose) {
         Iterator<Batch> remaining = batches.iterator();
         return new Answer() {

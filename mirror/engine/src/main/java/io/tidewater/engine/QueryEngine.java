@@ -94,13 +94,23 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Works until the first rows are known. */
     public Answer run(Job job, RunningQuery query) {
+        return run(job, query, () -> null);
+    }
+
+    /** @param first may compute the rows without DuckDB. They are reused like any others. */
+    public Answer run(Job job, RunningQuery query, Supplier<@Nullable HeldRows> first) {
         Supplier<List<Scan>> scans = Suppliers.memoize(job.scans()::get);
-        return open(results.get(job, query, () -> compute(job.call(), scans, query)), query);
+        return deliver(results.get(job, query, () -> Objects.requireNonNullElseGet(first.get(), () -> compute(job.call(), scans, query))), query);
+    }
+
+    /** Counts the rows while they wait for their client. */
+    public Answer open(HeldRows rows, RunningQuery query) {
+        return rows.open(unsent.reserve(query.user(), rows.bytes()));
     }
 
     /** Admits long work that computes the job's few rows without DuckDB. They are reused like any others. */
     public Answer runInJava(Job job, RunningQuery query, List<Slot> slots, Supplier<List<@Nullable Object[]>> rows) {
-        return open(
+        return deliver(
                 results.get(job, query, () -> {
                     heavyRuns.increment();
                     query.noteSlow();
@@ -115,9 +125,9 @@ public final class QueryEngine implements AutoCloseable {
                 .flatMap(held -> unsent.tryReserve(query.user(), held.bytes()).map(held::open));
     }
 
-    private Answer open(Outcome outcome, RunningQuery query) {
+    private Answer deliver(Outcome outcome, RunningQuery query) {
         return switch (outcome) {
-            case HeldRows rows -> rows.open(unsent.reserve(query.user(), rows.bytes()));
+            case HeldRows rows -> open(rows, query);
             case Outcome.Streaming run -> stream(run, query);
         };
     }

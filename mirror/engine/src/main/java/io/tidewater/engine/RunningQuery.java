@@ -142,6 +142,11 @@ public final class RunningQuery implements Cancellation {
         giveWay();
     }
 
+    /** Whether its run in Java, which is under way, has had to {@linkplain #giveWay give way}. */
+    public boolean hasProvedLarge() {
+        return turns != null && turns.isLarge();
+    }
+
     private void queueAgain(Turns mine) {
         Gate held;
         synchronized (this) {

@@ -5,6 +5,7 @@ import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tidewater.testkit.QueryExecutor;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -111,14 +112,14 @@ class MaintainedQueriesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            SELECT qty FROM orders WHERE id = 3                  | by key
-            SELECT qty, count(*) FROM orders GROUP BY 1          | DuckDB, in the node's quick lane
-            SELECT string_agg(status, ',') FROM orders           | DuckDB, in the worker's quick lane
+            SELECT qty FROM orders WHERE id = 3                  | JAVA   | Java
+            SELECT qty, count(*) FROM orders GROUP BY 1          | DUCKDB | DuckDB, in the node's quick lane
+            SELECT string_agg(status, ',') FROM orders           | DUCKDB | DuckDB, in the worker's quick lane
             """)
-    void explainNamesTheRoute(String sql, String route) throws SQLException {
+    void explainNamesTheRoute(String sql, QueryExecutor executor, String route) throws SQLException {
         start(follower, EAGER);
 
-        assertThat(outcome(live, "EXPLAIN " + sql, List.of())).contains("Route: " + route);
+        assertThat(outcome(executor.chosenIn(live), "EXPLAIN " + sql, List.of())).contains("Route: " + route);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidewater.maintained;
 
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
@@ -71,8 +72,9 @@ final class ShapedNode implements AutoCloseable {
     }
 
     Connection connect(String database) throws SQLException {
-        return DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:%d/%s".formatted(server.port(), database), ClusterConfig.OWNER, "owner");
+        // Java would answer for so few rows, and ask no shape.
+ return QueryExecutor.DUCKDB.chosenIn(DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/%s".formatted(server.port(), database), ClusterConfig.OWNER, "owner"));
     }
 
     long hits() {

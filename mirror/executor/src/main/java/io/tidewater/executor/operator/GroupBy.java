@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import io.tidewater.dialect.plan.AggregateFunction;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Expr;

@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.executor.expression.Evaluation;
@@ -19,6 +20,7 @@ final class QueryRun extends Evaluation {
     private final long maxRows;
     private final Runnable betweenSteps;
     private final @Nullable Object[] kept;
+    private final long maxBytes = Work.heldBytes() + MemoryAccount.STATEMENTS.limitBytes() / 4;
     private long scanned;
     private long handled;
 
@@ -41,7 +43,7 @@ final class QueryRun extends Evaluation {
 
     /** Ends the run if no step may have so many rows. */
     void admit(long rows) {
-        if (rows > maxRows || handled > STEPS * maxRows) {
+        if (rows > maxRows || handled > STEPS * maxRows || Work.heldBytes() > maxBytes) {
             throw new TooLarge();
         }
         betweenSteps.run();

@@ -100,21 +100,9 @@ final class BoundQuery {
         return binding;
     }
 
-    /** For reading its tables one after another. Once one has to wait for the store, all are fetched together. */
-    Cancellation fetchingTogether() {
-        var fetched = new AtomicBoolean();
-        return running.and(new Cancellation() {
-            @Override
-            public void check() {}
-
-            @Override
-            public void waitFor(Runnable wait) {
-                if (!fetched.getAndSet(true)) {
-                    scope.snapshot().fetchAhead(requests);
-                }
-                wait.run();
-            }
-        });
+    /** See {@link RunSizes}. */
+    int sizeKey() {
+        return RunSizes.keyOf(binding, execution.statementTime());
     }
 
     List<Scan> scans() {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
-import io.tidewater.dialect.shape.Lookup;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.RowWriter;
@@ -45,7 +44,6 @@ final class Explanation {
                 ? "Node state"
                 : "Read of " + database + " at position " + snapshot.position().value();
         explanation.add(read + "  " + RoughCost.of(query));
-        query.plan().lookup().ifPresent(prepared -> explanation.describe(prepared.lookup()));
         query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
         if (explanation.hidesRows()) {
             explanation.add("Counts and route: not shown, since they would tell of hidden rows");
@@ -55,6 +53,7 @@ final class Explanation {
         }
         if (verbose) {
             explanation.add("Shared as: " + query.plan().sql().strip());
+            query.plan().partForDuckDb().ifPresent(part -> explanation.add("Java cannot run: " + part));
             explanation.add("Engine SQL: " + query.plan().translation().sql());
         }
         if (measured != null) {
@@ -78,12 +77,6 @@ final class Explanation {
                 return Result.Done.of("EXPLAIN");
             }
         };
-    }
-
-    private void describe(Lookup lookup) {
-        add(lookup.tables().stream()
-                .map(table -> table.scan().table().name() + " (" + String.join(", ", table.key()) + ")")
-                .collect(joining(", ", "Key lookup, while its rows are few: ", "")));
     }
 
     private void describe(ScanPlan plan, boolean ran) {

@@ -1,5 +1,7 @@
 package io.tidewater.query.server;
 
+import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.operator.CompiledQuery;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
@@ -47,11 +49,12 @@ final class QueryPlan {
     private final List<Mirrored> mirrored = new ArrayList<>();
     private final List<Function<Rights, Optional<PgException>>> rules;
 
-    private final Optional<KeyLookups.Prepared> lookup;
-
+    private final Supplier<Optional<CompiledQuery>> compiled = Suppliers.memoize(this::compile);
+    private final RunSizes sizes = new RunSizes();
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
     private volatile @Nullable Rights accepted;
+    private volatile Optional<String> partForDuckDb = Optional.empty();
     private volatile boolean brief;
     private volatile boolean hasRun;
 
@@ -59,8 +62,6 @@ final class QueryPlan {
         this.sql = sql;
         this.namespace = namespace;
         this.translation = translation;
-        lookup = KeyLookups.Prepared.of(translation.plan(), namespace);
-
         form = Suppliers.memoize(() -> StatementForm.of(sql));
         engineQuery = Job.queryOf(translation);
         fields = translation.columns().stream().map(namespace::field).toList();
@@ -127,8 +128,27 @@ final class QueryPlan {
         return translation;
     }
 
-    Optional<KeyLookups.Prepared> lookup() {
-        return lookup;
+    /** Empty if it has a {@link #partForDuckDb}. */
+    Optional<CompiledQuery> compiled() {
+        return compiled.get();
+    }
+
+    /** What keeps Java from running it, if anything does. */
+    Optional<String> partForDuckDb() {
+        return compiled().isPresent() ? Optional.empty() : partForDuckDb;
+    }
+
+    private Optional<CompiledQuery> compile() {
+        try {
+            return Optional.of(CompiledQuery.of(translation));
+        } catch (NotCompilable e) {
+            partForDuckDb = Optional.ofNullable(e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    RunSizes sizes() {
+        return sizes;
     }
 
     DuckQuery engineQuery() {

@@ -1,45 +1,56 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.NodeContext;
+import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.pgsql.PgException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import io.micrometer.core.instrument.Counter;
 import io.tidewater.engine.Answer;
+import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.Placement;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.maintained.Statement;
-import io.tidewater.pgsql.PgException;
+import io.tidewater.query.server.RunSizes.Size;
 
 /**
  * Chooses each query's {@link Route} before any row is read, and sends it that way.
  *
  * <pre>
- * each table is read by its key            ByKey        hands over if its rows prove many
+ * runs like it have been small             Small        hands over if its scans say otherwise
  * it has run before, and has a shape       Maintained   hands over while no state answers it
  * only totals, of more than the caches     Spread
+ * runs like it have not been large         Middling     hands over if it proves large
  * anything else                            DuckDb
  * </pre>
  *
- * The first line that fits is taken. Only the first two routes can hand a query over, to a later line, and before any
- * of its rows has left.
+ * The first line that fits is taken. A query is handed over only to a later line, and before any of its rows has left.
  */
 final class Router {
     /** What EXPLAIN says. */
     record Description(String route, String maintained) {}
 
     private final QueryEngine engine;
-    private final KeyLookups lookups;
+    private final JavaRuns java;
     private final MaintainedAnswers maintained;
     private final SpreadTotals spread;
+    private final Counter duckDbRuns;
 
     Router(NodeContext context, QueryEngine engine, MaintainedAnswers maintained, SpreadScans scans) {
         this.engine = engine;
         this.maintained = maintained;
-        lookups = new KeyLookups(engine, context.metrics().counter("key_lookups"));
+        java = new JavaRuns(context, engine);
         spread = new SpreadTotals(context, scans, engine);
+        duckDbRuns = context.metrics().counter("duckdb_runs");
     }
 
-    Route route(BoundQuery query) {
-        return query.plan().lookup().<Route>map(Route.ByKey::new).orElseGet(() -> routeOfManyRows(query));
+    private Route route(BoundQuery query) {
+        return JavaRuns.compiled(query)
+                .filter(_ -> query.plan().sizes().isLikelySmall(query.sizeKey()))
+                .<Route>map(Route.Small::new)
+                .orElseGet(() -> routeOfManyRows(query));
     }
 
     private Route routeOfManyRows(BoundQuery query) {
@@ -49,7 +60,9 @@ final class Router {
     }
 
     private Route routeOfScan(BoundQuery query) {
-        return spread.routeOf(query).orElseGet(Route.DuckDb::new);
+        return spread.routeOf(query)
+                .or(() -> JavaRuns.compiled(query).filter(_ -> !query.plan().sizes().isLarge(query.sizeKey())).map(Route.Middling::new))
+                .orElseGet(Route.DuckDb::new);
     }
 
     Answer answer(BoundQuery query) {
@@ -59,25 +72,34 @@ final class Router {
 
     private Answer answer(BoundQuery query, Route route) {
         return switch (route) {
-            case Route.ByKey(var prepared) ->
-                lookups.answer(prepared, query).orElseGet(() -> answer(query, routeOfManyRows(query)));
+            case Route.Small(var compiled) -> {
+                HeldRows rows = java.run(compiled, query, Size.SMALL);
+                yield rows != null ? engine.open(rows, query.running()) : answer(query, routeOfManyRows(query));
+            }
             case Route.Maintained(var form) -> maintained.answer(form, query, () -> answer(query, routeOfScan(query)));
             case Route.Spread totals -> spread.answer(totals, query);
-            case Route.DuckDb _ -> inDuckDb(query, true);
+            case Route.Middling(var compiled) -> byScans(query, compiled, true);
+            case Route.DuckDb _ -> byScans(query, null, true);
         };
     }
 
     /** For EXPLAIN ANALYZE, which counts what the scans do, whatever the query's route. */
     Answer answerByScans(BoundQuery query) {
-        return inDuckDb(FeedBounds.settle(query, this::answerByScans), false);
+        BoundQuery settled = FeedBounds.settle(query, this::answerByScans);
+        return byScans(settled, JavaRuns.compiled(settled).orElse(null), false);
     }
 
-    /** It reads a longer prefix of a recursion for as long as the last was too short: see {@link QueryPlan#again}. */
-    private Answer inDuckDb(BoundQuery query, boolean mayReuseAnswer) {
+    /**
+     * DuckDB reads a longer prefix of a recursion for as long as the last was too short: see {@link QueryPlan#again}.
+     *
+     * @param compiled what Java is to try first, if anything
+     */
+    private Answer byScans(BoundQuery query, @Nullable CompiledQuery compiled, boolean mayReuseAnswer) {
         Job job = query.job(mayReuseAnswer);
+        Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, compiled);
         for (int failed = 1; ; failed++) {
             try {
-                return engine.run(job, query.running());
+                return failed == 1 ? engine.run(job, query.running(), inJava) : engine.run(job, query.running());
             } catch (PgException e) {
                 job = query.with(query.plan().again(e, failed).orElseThrow(() -> e))
                         .job(false);
@@ -85,19 +107,28 @@ final class Router {
         }
     }
 
+    private @Nullable HeldRows beforeDuckDb(BoundQuery query, @Nullable CompiledQuery compiled) {
+        HeldRows rows = compiled == null ? null : java.run(compiled, query, Size.MIDDLING);
+        if (rows == null) {
+            query.plan().sizes().noteUntried(query.sizeKey());
+            duckDbRuns.increment();
+        }
+        return rows;
+    }
+
     /** Of a run now. It plans the query's scans, and counts as no run itself. */
     Description describe(BoundQuery query) {
         Placement placement = engine.place(query.job(false), query.running());
+        Size size = JavaRuns.compiled(query).isPresent() ? JavaRuns.expectedSize(query) : Size.LARGE;
+        if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
+            return new Description("Java", Statement.Verdict.no("its rows are few").text());
+        }
         Statement.Verdict shapes = maintained.explain(query);
-        Route route = query.plan()
-                .lookup()
-                .<Route>map(Route.ByKey::new)
-                .or(() -> maintained.formOf(query).filter(_ -> shapes.answers()).map(Route.Maintained::new))
-                .orElseGet(() -> routeOfScan(query));
+        Route route = maintained.formOf(query).filter(_ -> shapes.answers()).<Route>map(Route.Maintained::new).orElseGet(() -> routeOfScan(query));
         String name = switch (route) {
-            case Route.ByKey _ -> "by key";
             case Route.Maintained _ -> "maintained";
             case Route.Spread _ -> "totals on all query nodes";
+            case Route.Small _, Route.Middling _ -> size == Size.LARGE ? "DuckDB, " + placement : "Java";
             case Route.DuckDb _ -> "DuckDB, " + placement;
         };
         return new Description(name, shapes.text());

@@ -63,6 +63,10 @@ final class StatementScope {
         return changes;
     }
 
+    SessionSettings settings() {
+        return client.settings();
+    }
+
     String database() {
         return client.database();
     }

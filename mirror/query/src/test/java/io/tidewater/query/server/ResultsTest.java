@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
@@ -30,6 +31,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,10 +44,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
-/** Values on their way through DuckDB, and the statements that wrap a query. */
+/** Values on their way through each executor, and the statements that wrap a query. */
+@ParameterizedClass
+@EnumSource(QueryExecutor.class)
 class ResultsTest {
     private static TestServer server;
     private static Connection live;
+
+    @Parameter
+    QueryExecutor executor;
 
     @BeforeAll
     static void start(@TempDir Path dir) throws SQLException {
@@ -51,6 +61,11 @@ class ResultsTest {
         commitEveryType();
         live = server.connect();
     }
+
+    @BeforeEach
+ void chooseExecutor() {
+ executor.chosenIn(live);
+}
 
     @AfterAll
     static void stop() throws SQLException {

@@ -4,6 +4,7 @@ import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.SmallBudget;
 import java.nio.file.Path;
@@ -12,6 +13,9 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,10 +27,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No statement takes more than its share of the heap, or outlasts its time-out for long. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass
+@EnumSource(QueryExecutor.class)
 class StatementLimitsTest {
     private static final long BUDGET = 24 << 20;
 
     private static TestServer server;
+
+    @Parameter
+    QueryExecutor executor;
 
     @BeforeAll
     static void start(@TempDir Path dir) {
@@ -61,7 +70,7 @@ class StatementLimitsTest {
             })
     void aStatementThatOutgrowsTheBudgetIsRefusedAndGivesAllBack(String value) throws SQLException {
         try (var budget = new SmallBudget(BUDGET);
-                Connection connection = server.connect()) {
+                Connection connection = executor.chosenIn(server.connect())) {
             assertThat(failure(connection, "SELECT " + value + " FROM numbers")).isEqualTo("53200");
 
             Eventually.until("all is given back", () -> budget.usedBytes() == 0);
@@ -73,7 +82,7 @@ class StatementLimitsTest {
     @Test
     void manySmallPreparedStatementsCountTogether() throws SQLException {
         try (var budget = new SmallBudget(2 << 20)) {
-            try (Connection connection = server.connect()) {
+            try (Connection connection = executor.chosenIn(server.connect())) {
                 Stream<String> failures = IntStream.range(0, 200)
                         .mapToObj(i ->
                                 failure(connection, "PREPARE s%d AS SELECT '%s'".formatted(i, "x".repeat(10_000))));
@@ -89,7 +98,7 @@ class StatementLimitsTest {
     @Test
     void aPatternWithManyWildcardsIsMatchedWithoutBacktracking() throws SQLException {
         String text = "repeat('a', 200) || n";
-        try (Connection connection = server.connect()) {
+        try (Connection connection = executor.chosenIn(server.connect())) {
             rows(connection, "PREPARE p(text) AS SELECT %s LIKE $1 FROM numbers".formatted(text));
 
             assertThat(rows(connection, "EXECUTE p('" + "%a".repeat(20) + "%b')"))
@@ -104,7 +113,7 @@ class StatementLimitsTest {
 
     @Test
     void aRegularExpressionThatBacktracksWithoutReadingIsRefused() throws SQLException {
-        try (Connection connection = server.connect()) {
+        try (Connection connection = executor.chosenIn(server.connect())) {
             for (String choice : new String[] {"(|)", "()?", "(?:\\y|$)"}) {
                 assertThat(failure(connection, "SELECT n::text ~ '1%s^' FROM numbers".formatted(choice.repeat(60))))
                         .isEqualTo("54000");
@@ -127,7 +136,7 @@ class StatementLimitsTest {
     @MethodSource("endless")
     void aTimeOutEndsAFunctionInTheMiddleOfOneCall(String sql) throws SQLException {
 
-        try (Connection connection = server.connect()) {
+        try (Connection connection = executor.chosenIn(server.connect())) {
             rows(connection, "SET statement_timeout = '1s'");
 
             assertThat(failure(connection, sql)).isEqualTo("57014");

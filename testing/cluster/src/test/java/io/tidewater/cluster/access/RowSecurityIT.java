@@ -6,6 +6,7 @@ import static io.tidewater.testkit.tenants.TenantQueries.ask;
 import static io.tidewater.testkit.tenants.TenantQueries.essence;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
@@ -109,11 +110,12 @@ class RowSecurityIT {
                 // The others leave their translations and results behind, and may spring the author's traps.
                 for (Tenant tenant :
                         Stream.concat(tenants.stream(), Stream.of(author)).toList()) {
-                    Answer answer = ask(pool, tenant, sql);
+                    Answer inJava = ask(QueryExecutor.JAVA.chosenIn(pool), tenant, sql);
+                    Answer inDuckDb = ask(QueryExecutor.DUCKDB.chosenIn(pool), tenant, sql);
                     if (tenant.equals(author) || !TenantQueries.hasTrap(sql)) {
-                        assertThat(essence(answer))
+                        assertThat(List.of(essence(inJava), essence(inDuckDb)))
                                 .as("%s%nas %s under%n%s", sql, tenant, rules)
-                                .isEqualTo(essence(ask(source, tenant, sql)));
+                                .containsOnly(essence(ask(source, tenant, sql)));
                     }
                 }
             }
@@ -131,6 +133,7 @@ class RowSecurityIT {
                 "SELECT sum(i.txt::int) FROM sales s JOIN items i ON i.sale = s.id"
             })
     void oneShapeServesAllTenantsAndKeepsEachOnesErrors(String sql) {
+        QueryExecutor.DUCKDB.chosenIn(pool);
         Eventually.until("a shape answers", () -> {
             long before = total("maintained_answers_total");
             for (int i = 0; i < 10; i++) {
@@ -147,11 +150,12 @@ class RowSecurityIT {
     @Test
     void aKeyLookupFindsOnlyTheTenantsRow() {
         String sql = "SELECT txt FROM items WHERE id = 4";
-        long before = total("key_lookups_total");
+        QueryExecutor.JAVA.chosenIn(pool);
+ long before = total("java_answers_total");
 
         assertThat(SHOPS.stream().map(shop -> essence(ask(pool, shop, sql))))
                 .containsExactly(List.of(), List.of("[hidden]"), List.of());
-        Eventually.until("they were lookups", () -> total("key_lookups_total") >= before + SHOPS.size());
+        Eventually.until("Java answered", () -> total("java_answers_total") >= before + SHOPS.size());
     }
 
     @ParameterizedTest
@@ -165,7 +169,9 @@ class RowSecurityIT {
                 "SELECT stddev(i.txt::int) FROM items i JOIN sales s ON s.id = i.sale JOIN many m ON m.item = s.id"
             })
     void nothingIsComputedForAHiddenRow(String sql) {
-        assertThat(ask(pool, SHOPS.getFirst(), sql)).isInstanceOf(Answer.Table.class);
+for (QueryExecutor executor : QueryExecutor.values()) {
+assertThat(ask(executor.chosenIn(pool), SHOPS.getFirst(), sql)).isInstanceOf(Answer.Table.class);
+}
     }
 
     /** The rows that the function passes over would otherwise decide whether the division fails. */
@@ -176,7 +182,9 @@ class RowSecurityIT {
         Tenant shop = SHOPS.getFirst();
 
         for (String query : List.of(sql, sql + " AND 1 / item >= 0")) {
-            assertThat(essence(ask(pool, shop, query))).isEqualTo(essence(ask(source, shop, query)));
+for (QueryExecutor executor : QueryExecutor.values()) {
+assertThat(essence(ask(executor.chosenIn(pool), shop, query))).isEqualTo(essence(ask(source, shop, query)));
+}
         }
         assertThat(essence(ask(pool, shop, "EXPLAIN " + sql + " AND 1 / item >= 0")))
                 .anyMatch(line -> line.contains("Scan on public.many"))

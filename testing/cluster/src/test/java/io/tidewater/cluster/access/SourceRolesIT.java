@@ -5,6 +5,7 @@ import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.testkit.QueryExecutor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.tidewater.base.Json;
@@ -554,6 +555,7 @@ class SourceRolesIT {
     void theSizeOfAShapeTellsNoTenantOfTheOthersRows() throws SQLException {
         change("CREATE ROLE prober LOGIN");
         try (Connection mirror = new User("prober", "--as-source").connect("live")) {
+            QueryExecutor.DUCKDB.chosenIn(mirror);
             var run = new AtomicInteger();
             Eventually.until("the query has a shape", () -> {
                 outcome(mirror, "SET app.tenant = 'other%d'".formatted(run.incrementAndGet()));

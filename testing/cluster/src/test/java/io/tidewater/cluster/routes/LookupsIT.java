@@ -5,6 +5,7 @@ import static io.tidewater.cluster.TestCluster.update;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
@@ -53,7 +54,7 @@ class LookupsIT {
                 assertThat(rows(
                                 mirrors.getFirst(),
                                 "EXPLAIN SELECT * FROM longs l JOIN pairs p ON p.n4 = l.n8 WHERE l.n8 = 1"))
-                        .contains("Key lookup, while its rows are few: longs (n8), pairs (n4)");
+                        .contains("Route: Java");
                 for (int round = 0; round < ROUNDS; round++) {
                     Connection mirror = mirrors.get(round % 3 / 2);
                     update(source, queries.changes());
@@ -72,15 +73,16 @@ class LookupsIT {
                     compare(InlinedLiterals.of(random), source, mirror, InlinedLiterals::asWritten);
                 }
                 varyingLiteralsBecomeParameters(mirrors.getFirst());
-                assertThat(lookups(cluster)).isGreaterThan(ROUNDS * QUERIES_PER_ROUND / 5);
-                largeAnswersGoToTheEngine(cluster, source, mirrors.getFirst());
+                assertThat(javaAnswers(cluster)).isGreaterThan(ROUNDS * QUERIES_PER_ROUND / 5);
+                manyRowsGoToDuckDb(cluster, source, mirrors.getFirst());
             }
         }
     }
 
-    private static void largeAnswersGoToTheEngine(TestCluster cluster, Connection source, Connection mirror)
+    private static void manyRowsGoToDuckDb(TestCluster cluster, Connection source, Connection mirror)
             throws SQLException {
-        long before = lookups(cluster);
+        update(mirror, "SET tidewater.java_rows = 2000");
+        long before = javaAnswers(cluster);
         compare(
                 Stream.of(
                                 "WHERE a = 1 ORDER BY b DESC",
@@ -94,7 +96,7 @@ class LookupsIT {
                         .toList(),
                 source,
                 mirror);
-        assertThat(lookups(cluster) - before).as("only the first two").isEqualTo(2);
+        assertThat(javaAnswers(cluster) - before).as("all but the join and the errors").isEqualTo(4);
     }
 
     private static void compare(List<Probe> probes, Connection source, Connection mirror) {
@@ -110,6 +112,7 @@ class LookupsIT {
         Map<Probe, Answer> answers = new HashMap<>();
         probes.forEach(probe -> answers.put(probe, Answer.of(mirror, probe)));
         Verdicts withPostgres = Verdicts.of(probes, probe -> Answer.of(source, probe), answers::get, 0);
+        QueryExecutor.DUCKDB.chosenIn(mirror);
         Verdicts withPlainPath = Verdicts.of(
                 probes.stream()
                         .filter(probe -> !plain.apply(probe).equals(probe))
@@ -117,6 +120,7 @@ class LookupsIT {
                 probe -> Answer.of(mirror, plain.apply(probe)),
                 answers::get,
                 0);
+        QueryExecutor.JAVA.chosenIn(mirror);
         assertThat(List.of(
                         withPlainPath.wrong(),
                         withPlainPath.refused(),
@@ -141,10 +145,10 @@ class LookupsIT {
                 .containsOnly("Shared as: SELECT sum(nd) FROM pairs WHERE tt = 'steady' AND n8 = $1 AND dz > $2");
     }
 
-    private static long lookups(TestCluster cluster) {
+    private static long javaAnswers(TestCluster cluster) {
         return cluster.reports().stream()
                 .mapToLong(node ->
-                        node.gauges().getOrDefault("key_lookups_total", 0).longValue())
+                        node.gauges().getOrDefault("java_answers_total", 0).longValue())
                 .sum();
     }
 }

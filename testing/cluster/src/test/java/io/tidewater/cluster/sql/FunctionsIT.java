@@ -4,6 +4,7 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
@@ -448,7 +449,10 @@ class FunctionsIT {
     }
 
     private static void assertSame(String query) {
-        assertThat(ask(live, query)).as(query).isEqualTo(ask(source, query)).isInstanceOf(Answer.Table.class);
+        Answer expected = ask(source, query);
+        for (QueryExecutor executor : QueryExecutor.values()) {
+            assertThat(ask(executor.chosenIn(live), query)).as("%s in %s", query, executor).isEqualTo(expected).isInstanceOf(Answer.Table.class);
+        }
     }
 
     private static Answer ask(Connection connection, String query) {

@@ -1,0 +1,106 @@
+package io.tidewater.query.server;
+
+import com.google.common.math.LongMath;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import io.tidewater.base.Work;
+import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.executor.operator.TooLarge;
+import io.tidewater.scan.Scan;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.engine.HeldRows;
+import io.tidewater.engine.JavaAnswer;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.RunningQuery;
+import io.tidewater.pgsql.settings.SettingDefinition;
+import io.tidewater.query.server.RunSizes.Size;
+
+/** Runs queries in Java, on their sessions' threads, and notes how large they prove. */
+final class JavaRuns {
+    static final String MAX_ROWS = "tidewater.java_rows";
+
+    /** A run over so many rows takes under a millisecond. */
+    private static final long SMALL_ROWS = 20_000;
+    /** As in DuckDB's quick lane. A larger result is better streamed. */
+    private static final long MAX_RESULT_BYTES = 2 << 20;
+
+    private final QueryEngine engine;
+    private final Counter answered;
+    private final Counter handedOver;
+
+    JavaRuns(NodeContext context, QueryEngine engine) {
+        this.engine = engine;
+        answered = context.metrics().counter("java_answers");
+        handedOver = context.metrics().counter("java_handovers");
+    }
+
+    /** A session may lower the node's limit. */
+    static SettingDefinition setting(NodeContext context) {
+        long most = context.get(Settings.QUERY_JAVA_ROWS);
+        return SettingDefinition.integer(MAX_ROWS, most, 0, most);
+    }
+
+    /** Empty if Java cannot run it, or may not. */
+    static Optional<CompiledQuery> compiled(BoundQuery query) {
+        return maxRows(query) == 0 ? Optional.empty() : query.plan().compiled();
+    }
+
+    private static long maxRows(BoundQuery query) {
+        return query.scope().settings().getLong(MAX_ROWS);
+    }
+
+    /** By the estimates of its scans, which it plans. */
+    static Size expectedSize(BoundQuery query) {
+        return sizeOf(expectedRows(query), maxRows(query));
+    }
+
+    private static Size sizeOf(long rows, long maxRows) {
+        return rows > maxRows ? Size.LARGE : rows > SMALL_ROWS ? Size.MIDDLING : Size.SMALL;
+    }
+
+    private static long expectedRows(BoundQuery query) {
+        long rows = 0;
+        for (Scan scan : query.scans()) {
+            rows = LongMath.saturatedAdd(rows, scan.sweeps() ? Long.MAX_VALUE : scan.estimatedRows());
+        }
+        return rows;
+    }
+
+    /** Null if it looks larger than {@code most}, or proves too large. Its scans then stay planned for the next route. */
+    @Nullable
+    HeldRows run(CompiledQuery compiled, BoundQuery query, Size most) {
+        RunningQuery running = query.running();
+        Size[] found = {Size.LARGE};
+        HeldRows rows = engine.inJava(running, () -> {
+            long maxRows = maxRows(query);
+            long expectedRows = expectedRows(query);
+            Size expected = sizeOf(expectedRows, maxRows);
+            if (expected.compareTo(most) > 0) {
+                found[0] = expected;
+                return null;
+            }
+            running.expectRows(expectedRows);
+            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows))).orElse(null);
+            if (answer == null) {
+                handedOver.increment();
+            } else {
+                answered.increment();
+                found[0] = running.hasProvedLarge() ? Size.MIDDLING : expected;
+            }
+            return answer;
+        });
+        query.plan().sizes().note(query.sizeKey(), found[0]);
+        return rows;
+    }
+
+    private static @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows) {
+        try {
+            CompiledQuery.Result result = compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay);
+            return JavaAnswer.of(compiled.outputs(), result, MAX_RESULT_BYTES);
+        } catch (TooLarge _) {
+            return null;
+        }
+    }
+}
