@@ -175,7 +175,10 @@ public final class Settings {
             "Disk that heavy queries may use on each query node when memory runs out.",
             Units::bytes);
     public static final Setting<Long> QUERY_JAVA_ROWS = add(
-            "query.java_rows", "500000", "A query that scans or joins more rows runs in DuckDB. With `0`, none runs in Java.", Units::count);
+            "query.java_rows",
+            "500000",
+            "A query that scans or joins more rows runs in DuckDB. With `0`, none runs in Java.",
+            Units::count);
     public static final Setting<Duration> QUERY_QUICK_TIME =
             duration("query.quick_time", "500ms", "Processor time after which a query counts as heavy.");
     public static final Setting<Duration> QUERY_OVERLOAD_WAIT = duration(

@@ -25,6 +25,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,13 +33,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares translations, run by DuckDB, with a real PostgreSQL on the same rows. */
 @Slow
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DifferentialTest {
     private static TestPostgres server;
     private static Connection postgres;
     private static DuckDbMirror mirror;
 
     @BeforeAll
-    static void load() throws SQLException {
+    void load() throws SQLException {
         // New statistics would change PostgreSQL's plans in mid-test, and with them its answers to a few idioms.
         server = TestPostgres.start(15, "jit = off", "autovacuum = off");
         Corpus.createDatabase(server, "shop");
@@ -46,7 +48,11 @@ class DifferentialTest {
         Corpus.createShop(postgres);
         Corpus.changeShop(postgres);
         Corpus.createService(postgres);
-        mirror = new DuckDbMirror(postgres);
+        mirror = mirrorOf(postgres);
+    }
+
+    DuckDbMirror mirrorOf(Connection source) throws SQLException {
+        return new DuckDbMirror(source);
     }
 
     @AfterAll
@@ -588,7 +594,7 @@ class DifferentialTest {
         Corpus.createDatabase(server, "tpch");
         try (Connection tpch = server.connect("tpch")) {
             Tpch.create(tpch);
-            try (var copy = new DuckDbMirror(tpch)) {
+            try (var copy = mirrorOf(tpch)) {
                 Verdicts verdicts = Verdicts.of(
                         Tpch.queries(),
                         probe -> Answer.of(tpch, probe),

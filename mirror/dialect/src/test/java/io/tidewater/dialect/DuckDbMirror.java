@@ -43,8 +43,8 @@ import org.duckdb.DuckDBWritableVector;
  * A copy of a PostgreSQL database in DuckDB, which answers through translations. Its scans drop every row that a
  * translation allows them to, so that an unsound hint shows as a wrong answer.
  */
-final class DuckDbMirror implements AutoCloseable {
-    private final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+class DuckDbMirror implements AutoCloseable {
+    final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
     private final Map<String, Relation.Table> tables = new HashMap<>();
 
     DuckDbMirror(Connection postgres) throws SQLException {
@@ -99,7 +99,11 @@ final class DuckDbMirror implements AutoCloseable {
             Translation translation = Translator.translate(split, List.of(), zone, catalog);
             for (int attempts = 1; ; attempts++) {
                 try {
-                    return run(translation, translation.bind(execution), zone, scans);
+                    return new Answer.Table(
+                            translation.columns().stream()
+                                    .map(column -> new Answer.Column(column.name(), typeName(column.type())))
+                                    .toList(),
+                            run(translation, translation.bind(execution), zone, scans));
                 } catch (PgException e) {
                     translation = Translator.again(translation, e, attempts, _ -> true)
                             .orElseThrow(() -> e);
@@ -112,7 +116,7 @@ final class DuckDbMirror implements AutoCloseable {
         }
     }
 
-    private Answer run(Translation translation, Binding binding, ZoneId zone, ScanSql.Form scans) {
+    List<List<String>> run(Translation translation, Binding binding, ZoneId zone, ScanSql.Form scans) {
         String sql = Pattern.compile("tidewater_scan\\((\\d+)\\)")
                 .matcher(translation.sql())
                 .replaceAll(scan -> Matcher.quoteReplacement(
@@ -137,11 +141,7 @@ final class DuckDbMirror implements AutoCloseable {
                 }
                 rows.add(row);
             }
-            return new Answer.Table(
-                    translation.columns().stream()
-                            .map(column -> new Answer.Column(column.name(), typeName(column.type())))
-                            .toList(),
-                    rows);
+            return rows;
         } catch (SQLException e) {
             throw DuckDbSetup.error(e.getMessage().split("\n\tat ", 2)[0]);
         }

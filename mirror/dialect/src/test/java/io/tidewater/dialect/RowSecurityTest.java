@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.shape.Lookup;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.testkit.Slow;
@@ -24,12 +23,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Policies in the plan, against PostgreSQL. */
 @Slow
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RowSecurityTest {
     private static final Tenant ALICE = new Tenant(
             "alice", Map.of("app.org", "1", "app.orgs", "1,2", "app.uid", "00000000-0000-0000-0000-000000000001"));
@@ -43,7 +44,7 @@ class RowSecurityTest {
     private static DuckDbMirror mirror;
 
     @BeforeAll
-    static void start() throws SQLException {
+    void start() throws SQLException {
         server = TestPostgres.start(15, "jit = off", "autovacuum = off");
         Corpus.createDatabase(server, "tenants");
         postgres = server.connect("tenants");
@@ -56,9 +57,13 @@ class RowSecurityTest {
                 CREATE TABLE used AS TABLE baits; ALTER TABLE used ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY;
                 CREATE POLICY p ON used USING (id IN (SELECT parent FROM uses));
                 GRANT SELECT ON many, baits, uses, used TO PUBLIC; ANALYZE""");
-        mirror = new DuckDbMirror(postgres);
+        mirror = mirrorOf(postgres);
         catalog = server.connect("tenants");
         Corpus.execute(catalog, "SET search_path = ''");
+    }
+
+    DuckDbMirror mirrorOf(Connection source) throws SQLException {
+        return new DuckDbMirror(source);
     }
 
     @AfterAll
@@ -206,11 +211,9 @@ class RowSecurityTest {
     }
 
     @Test
-    void lookupsAndShapesTakeTheTenantAsAParameter() throws SQLException {
+    void shapesTakeTheTenantAsAParameter() throws SQLException {
         SecuredCatalog alice = under(Map.of("orders", BY_ORG, "lines", BY_ORDER));
 
-        assertThat(Lookup.of(alice.translate("SELECT n FROM lines WHERE id = 7").plan()))
-                .isPresent();
         Shape shape = Shape.of(alice.translate("SELECT sum(n) FROM lines").plan());
         assertThat(shape.keys()).hasSize(1);
         assertThat(shape.pinned()).isEmpty();

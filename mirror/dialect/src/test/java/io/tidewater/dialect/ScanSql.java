@@ -37,6 +37,20 @@ record ScanSql(Relation.Table table) {
                 + partners + (form == Form.OPEN ? ")" : " OFFSET 0)");
     }
 
+    /** The same rows, with each output in the form in which the mirror stores it. */
+    static String asStored(Translation translation, Binding binding, int index, Form form) {
+        ScanPlan scan = translation.scans().get(index);
+        List<Integer> ids =
+                scan.outputs().stream().map(output -> output.column().id()).toList();
+        return "SELECT present%s FROM %s AS s(present%s)"
+                .formatted(
+                        ids.stream()
+                                .map(id -> ", " + new ScanSql(scan.table()).physical(id))
+                                .collect(Collectors.joining()),
+                        of(translation, binding, index, form),
+                        ids.stream().map(id -> ", f" + id).collect(Collectors.joining()));
+    }
+
     private static String rows(Translation translation, Binding binding, int index) {
         Relation.Table table = translation.scans().get(index).table();
         Binding.ScanBounds bounds = binding.scans().get(index);
@@ -86,7 +100,7 @@ record ScanSql(Relation.Table table) {
         return (switch (type(id).kind()) {
                     case BOOL, INT2, INT4, INT8 -> "?::BIGINT";
                     case FLOAT4, FLOAT8 -> "?::DOUBLE";
-                    case NUMERIC -> "replace(?::VARCHAR, '.', '')::HUGEINT";
+                    case NUMERIC -> type(id).isFree() ? "encode(?)" : "replace(?::VARCHAR, '.', '')::HUGEINT";
                     case DATE -> "(? - DATE '1970-01-01')";
                     case TIMESTAMP, TIMESTAMPTZ ->
                         "CASE ? WHEN 'infinity' THEN %d WHEN '-infinity' THEN -%<d ELSE epoch_us(?) END"

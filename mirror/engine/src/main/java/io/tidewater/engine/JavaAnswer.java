@@ -1,8 +1,13 @@
 package io.tidewater.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Ints;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.engine.duckdb.DuckType;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
@@ -11,17 +16,12 @@ import io.tidewater.scan.Batch;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.primitives.Ints;
-import io.tidewater.dialect.value.ValueText;
-import io.tidewater.engine.duckdb.DuckType;
-import java.time.ZoneOffset;
 
 /** Gives rows that Java has computed the form in which {@link AnswerRows} sends them. They then keep no scan's rows alive. */
 public final class JavaAnswer {
@@ -44,7 +44,10 @@ public final class JavaAnswer {
                 return null;
             }
         }
-        return new HeldRows(answer.types, rows.size() == 0 ? List.of() : List.of(new Batch(rows.size(), answer.columns)), Ints.saturatedCast(answer.bytes));
+        return new HeldRows(
+                answer.types,
+                rows.size() == 0 ? List.of() : List.of(new Batch(rows.size(), answer.columns)),
+                Ints.saturatedCast(answer.bytes));
     }
 
     /** @param rows each has the Java values of the slots */
@@ -60,7 +63,8 @@ public final class JavaAnswer {
         } else if (column instanceof LongValues longs && kind != DuckType.Kind.VARCHAR && longs.shownScales() == null) {
             types.add(kind == DuckType.Kind.DECIMAL ? DuckType.decimal(LONG_DIGITS, longs.scale()) : DuckType.of(kind));
             long[] values = longs.values();
-            columns.add(new LongVector(values.length == longs.size() ? values : Arrays.copyOf(values, longs.size()), longs.nulls()));
+            columns.add(new LongVector(
+                    values.length == longs.size() ? values : Arrays.copyOf(values, longs.size()), longs.nulls()));
             return fits((long) Long.BYTES * longs.size());
         }
         types.add(DuckType.of(DuckType.Kind.VARCHAR));

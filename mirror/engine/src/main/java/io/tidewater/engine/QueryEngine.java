@@ -100,7 +100,12 @@ public final class QueryEngine implements AutoCloseable {
     /** @param first may compute the rows without DuckDB. They are reused like any others. */
     public Answer run(Job job, RunningQuery query, Supplier<@Nullable HeldRows> first) {
         Supplier<List<Scan>> scans = Suppliers.memoize(job.scans()::get);
-        return deliver(results.get(job, query, () -> Objects.requireNonNullElseGet(first.get(), () -> compute(job.call(), scans, query))), query);
+        return deliver(
+                results.get(
+                        job,
+                        query,
+                        () -> Objects.requireNonNullElseGet(first.get(), () -> compute(job.call(), scans, query))),
+                query);
     }
 
     /** Counts the rows while they wait for their client. */

@@ -5,7 +5,6 @@ import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.tidewater.testkit.QueryExecutor;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,6 +21,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -119,7 +119,8 @@ class MaintainedQueriesTest {
     void explainNamesTheRoute(String sql, QueryExecutor executor, String route) throws SQLException {
         start(follower, EAGER);
 
-        assertThat(outcome(executor.chosenIn(live), "EXPLAIN " + sql, List.of())).contains("Route: " + route);
+        assertThat(outcome(executor.chosenIn(live), "EXPLAIN " + sql, List.of()))
+                .contains("Route: " + route);
     }
 
     @Test

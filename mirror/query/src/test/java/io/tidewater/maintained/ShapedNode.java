@@ -1,6 +1,5 @@
 package io.tidewater.maintained;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
@@ -17,6 +16,7 @@ import io.tidewater.query.server.QueryBackend;
 import io.tidewater.query.server.Users;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestNodes;
 import java.nio.file.Path;
@@ -73,7 +73,7 @@ final class ShapedNode implements AutoCloseable {
 
     Connection connect(String database) throws SQLException {
         // Java would answer for so few rows, and ask no shape.
- return QueryExecutor.DUCKDB.chosenIn(DriverManager.getConnection(
+        return QueryExecutor.DUCKDB.chosenIn(DriverManager.getConnection(
                 "jdbc:postgresql://127.0.0.1:%d/%s".formatted(server.port(), database), ClusterConfig.OWNER, "owner"));
     }
 

@@ -6,11 +6,13 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.executor.window.Windows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** Adds the values of window functions to rows. In a correlated step, no partition holds rows of two owners. */
 final class AddWindows implements Operator {
     private final Operator input;
@@ -22,12 +24,17 @@ final class AddWindows implements Operator {
         this.input = input;
         owner = correlated ? new Slot[] {new Slot(SqlType.INT8)} : new Slot[0];
         slots = Project.slotsOf(calls);
-        windows = Windows.compile(calls.stream().map(call -> partitioned((Aggregate) call.value(), owner)).toList(), compiler::expression);
+        windows = Windows.compile(
+                calls.stream()
+                        .map(call -> partitioned((Aggregate) call.value(), owner))
+                        .toList(),
+                compiler::expression);
     }
 
     private static Aggregate partitioned(Aggregate call, Slot[] first) {
         Aggregate.Window window = Objects.requireNonNull(call.clauses().window());
-        List<Expr> partition = Stream.concat(Arrays.stream(first), window.partition().stream()).toList();
+        List<Expr> partition =
+                Stream.concat(Arrays.stream(first), window.partition().stream()).toList();
         return call.over(new Aggregate.Window(partition, window.order(), window.frame()));
     }
 

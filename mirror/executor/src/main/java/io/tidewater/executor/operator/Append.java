@@ -1,10 +1,10 @@
 package io.tidewater.executor.operator;
 
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.operator.ColumnGroup.Access;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.operator.ColumnGroup.Access;
 
 /** UNION ALL: the rows of each arm in turn. */
 final class Append implements Operator {

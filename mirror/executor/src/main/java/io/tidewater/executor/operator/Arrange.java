@@ -10,8 +10,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+
 /** DISTINCT ON, ORDER BY, OFFSET and LIMIT, in that order. In a correlated step, each holds among the rows of one owner. */
-record Arrange(Operator input, List<Formula> distinctOn, List<SortKey> order, List<Formula> keys, ToLongFunction<QueryRun> limit, ToLongFunction<QueryRun> offset, boolean correlated)
+record Arrange(
+        Operator input,
+        List<Formula> distinctOn,
+        List<SortKey> order,
+        List<Formula> keys,
+        ToLongFunction<QueryRun> limit,
+        ToLongFunction<QueryRun> offset,
+        boolean correlated)
         implements Operator {
     /** A prefix that was too short is followed by one so many times as long. */
     private static final int GROWTH = 8;
@@ -31,7 +39,8 @@ record Arrange(Operator input, List<Formula> distinctOn, List<SortKey> order, Li
         if (count == 0) {
             return RowSet.EMPTY;
         } else if (!correlated && distinctOn.isEmpty() && order.isEmpty()) {
-            RowSet rows = prefix != null && prefix.rows() < end ? input.run(run, outer, prefix) : atLeast(end, run, outer);
+            RowSet rows =
+                    prefix != null && prefix.rows() < end ? input.run(run, outer, prefix) : atLeast(end, run, outer);
             return rows.keep(Selections.range((int) Math.min(start, rows.size()), (int) Math.min(end, rows.size())));
         }
         RowSet rows = input.run(run, outer, null);
@@ -52,7 +61,8 @@ record Arrange(Operator input, List<Formula> distinctOn, List<SortKey> order, Li
         return rows.take(
                 correlated
                         ? cutForEachOwner(sorted, rows.owners(), outer.size(), start, end)
-                        : Arrays.copyOfRange(sorted, (int) Math.min(start, sorted.length), (int) Math.min(end, sorted.length)));
+                        : Arrays.copyOfRange(
+                                sorted, (int) Math.min(start, sorted.length), (int) Math.min(end, sorted.length)));
     }
 
     private RowSet atLeast(long wanted, QueryRun run, RowSet outer) {

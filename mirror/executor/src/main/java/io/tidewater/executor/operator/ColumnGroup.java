@@ -6,6 +6,7 @@ import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+
 /** Columns that come from one step, at the rows that later steps have chosen. Each is made when it is first read. */
 final class ColumnGroup {
     /** Makes the step's columns. */
@@ -95,7 +96,8 @@ final class ColumnGroup {
             } else if (parent.parent == null) {
                 origins = choice;
             } else {
-                origins = padded ? composePadded(parent.origins(), choice) : Selections.compose(parent.origins(), choice);
+                origins =
+                        padded ? composePadded(parent.origins(), choice) : Selections.compose(parent.origins(), choice);
             }
         }
         return origins;
@@ -119,7 +121,8 @@ final class ColumnGroup {
 
     private Vector make(int index) {
         if (parent != null && choice != null) {
-            boolean fromRoot = root.made(index) != null || (access == Access.STORED_ROWS && 4L * choice.length >= sourceSize);
+            boolean fromRoot =
+                    root.made(index) != null || (access == Access.STORED_ROWS && 4L * choice.length >= sourceSize);
             if (fromRoot && parent.made(index) == null) {
                 return pick(root.column(index), origins());
             }
@@ -158,7 +161,8 @@ final class ColumnGroup {
         int[] places = new int[rows.length];
         for (int i = 0; i < rows.length; i++) {
             int row = rows[i];
-            places[i] = row < 0 ? -1 : before[row / Long.SIZE] + Long.bitCount(chosen[row / Long.SIZE] & ((1L << row) - 1));
+            places[i] =
+                    row < 0 ? -1 : before[row / Long.SIZE] + Long.bitCount(chosen[row / Long.SIZE] & ((1L << row) - 1));
         }
         IntFunction<Vector> once = source.at(distinct, false);
         return index -> pick(once.apply(index), places);

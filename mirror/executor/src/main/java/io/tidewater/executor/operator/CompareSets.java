@@ -7,6 +7,7 @@ import io.tidewater.executor.vector.Vector;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** INTERSECT and EXCEPT, which keep rows of their left side. */
 final class CompareSets implements Operator {
     private final Operator left;

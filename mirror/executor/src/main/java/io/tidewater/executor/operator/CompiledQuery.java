@@ -1,20 +1,21 @@
 package io.tidewater.executor.operator;
 
 import io.tidewater.base.Work;
-import io.tidewater.dialect.value.Footprint;
-import io.tidewater.executor.vector.Appender;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Scan;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
 /** A query that Java can run. It is compiled once and never changes, so any number of runs may share it. */
 public final class CompiledQuery {
     /** A whole answer, with a vector for each of the query's slots. */
@@ -69,7 +70,8 @@ public final class CompiledQuery {
      *     it takes a quarter of the memory for statements.
      */
     public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps) {
-        RowSet rows = root.run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW, null);
+        RowSet rows =
+                root.run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW, null);
         return new Result(rows.size(), Arrays.asList(rows.columns(outputs)));
     }
 }

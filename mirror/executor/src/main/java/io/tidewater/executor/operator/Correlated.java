@@ -9,6 +9,7 @@ import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
 import java.util.Collection;
+
 /** A step that reads the rows of an enclosing query. It runs once, for all the distinct values that it reads of them. */
 final class Correlated {
     /**

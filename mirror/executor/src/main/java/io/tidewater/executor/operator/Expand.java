@@ -10,6 +10,7 @@ import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Makes a row for each element of some arrays, which advance together. A shorter one is padded with nulls. */
 final class Expand implements Operator {
     private final Operator input;
@@ -20,7 +21,8 @@ final class Expand implements Operator {
     Expand(Operator input, List<Plan.Projection> calls, PlanCompiler compiler) {
         this.input = input;
         slots = Project.slotsOf(calls);
-        sets = compiler.formulas(Lists.transform(calls, call -> call.value().children().getFirst()));
+        sets = compiler.formulas(
+                Lists.transform(calls, call -> call.value().children().getFirst()));
     }
 
     @Override

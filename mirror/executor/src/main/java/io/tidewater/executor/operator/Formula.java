@@ -6,6 +6,7 @@ import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
+
 /** An expression that is compiled to read its slots from any {@link RowSet} which has them. */
 record Formula(CompiledExpression compiled) {
     static List<Vector> evaluate(List<Formula> formulas, RowSet rows, QueryRun run) {

@@ -1,12 +1,13 @@
 package io.tidewater.executor.operator;
 
-import io.tidewater.dialect.plan.AggregateFunction;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.executor.aggregate.Aggregates;
 import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** One row for each group of each grouping set. In a correlated step, each owner has groups of its own. */
 final class GroupBy implements Operator {
     /**
@@ -31,20 +33,30 @@ final class GroupBy implements Operator {
     private final Slot[] slots;
 
     /** @param calls those of the grouping's aggregates that are used */
-    GroupBy(Operator input, boolean correlated, Plan.Grouping grouping, List<Plan.Projection> calls, PlanCompiler compiler) {
+    GroupBy(
+            Operator input,
+            boolean correlated,
+            Plan.Grouping grouping,
+            List<Plan.Projection> calls,
+            PlanCompiler compiler) {
         this.input = input;
         this.correlated = correlated;
         List<Plan.Projection> marks = calls.stream().filter(GroupBy::isMark).toList();
-        List<Plan.Projection> totals = calls.stream().filter(call -> !isMark(call)).toList();
+        List<Plan.Projection> totals =
+                calls.stream().filter(call -> !isMark(call)).toList();
         keys = compiler.formulas(Lists.transform(grouping.keys(), Plan.Projection::value));
-        aggregates = Aggregates.compile(totals.stream().map(call -> (Aggregate) call.value()).toList(), compiler::expression);
+        aggregates = Aggregates.compile(
+                totals.stream().map(call -> (Aggregate) call.value()).toList(), compiler::expression);
         List<Slot> keySlots = Lists.transform(grouping.keys(), Plan.Projection::slot);
         sets = grouping.sets().stream()
                 .map(set -> new GroupingSet(
                         set.stream().map(keySlots::indexOf).toList(),
-                        marks.stream().map(call -> mark((Aggregate) call.value(), set)).toList()))
+                        marks.stream()
+                                .map(call -> mark((Aggregate) call.value(), set))
+                                .toList()))
                 .toList();
-        slots = Project.slotsOf(Stream.of(grouping.keys(), totals, marks).flatMap(List::stream).toList());
+        slots = Project.slotsOf(
+                Stream.of(grouping.keys(), totals, marks).flatMap(List::stream).toList());
     }
 
     private static boolean isMark(Plan.Projection call) {
@@ -88,12 +100,14 @@ final class GroupBy implements Operator {
         for (int key : set.keys) {
             columns[key] = values.get(key).take(groups.firstRows());
         }
-        RowSet grouped = RowSet.of(groups.count(), slots, columns(set, columns, rows, groups.ofRows(), groups.count(), run));
+        RowSet grouped =
+                RowSet.of(groups.count(), slots, columns(set, columns, rows, groups.ofRows(), groups.count(), run));
         return correlated ? grouped.ownedBy(outer, Selections.compose(rows.owners(), groups.firstRows())) : grouped;
     }
 
     /** Fills in all but the set's own keys. */
-    private Vector[] columns(GroupingSet set, Vector[] columns, RowSet rows, int[] groupOfRows, int groups, QueryRun run) {
+    private Vector[] columns(
+            GroupingSet set, Vector[] columns, RowSet rows, int[] groupOfRows, int groups, QueryRun run) {
         int next = 0;
         for (; next < keys.size(); next++) {
             columns[next] = columns[next] != null ? columns[next] : Vector.repeat(slots[next].type(), null, groups);

@@ -3,12 +3,12 @@ package io.tidewater.executor.operator;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.key.RowOrder;
+import io.tidewater.executor.operator.Pairing.Joined;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.operator.Pairing.Joined;
 
 /**
  * The items of a FROM clause that are joined by inner joins, with the conditions on them. It reads and filters each, and then
@@ -19,7 +19,13 @@ import io.tidewater.executor.operator.Pairing.Joined;
  * @param numbers one for each input if the rows must come as from nested loops, and otherwise none
  * @param ownersInput the bit of the input that has owners, if it matters only whether each owner has a row; otherwise 0
  */
-record InnerJoins(List<Formula> gates, List<Item> items, List<JoinCondition> conditions, int driver, List<Slot> numbers, long ownersInput)
+record InnerJoins(
+        List<Formula> gates,
+        List<Item> items,
+        List<JoinCondition> conditions,
+        int driver,
+        List<Slot> numbers,
+        long ownersInput)
         implements Operator {
     sealed interface Item {}
 
@@ -63,7 +69,10 @@ record InnerJoins(List<Formula> gates, List<Item> items, List<JoinCondition> con
             waiting &= ~next.inputs();
         }
         RowSet rows = parts.getFirst().rows();
-        return numbers.isEmpty() ? rows : rows.take(RowOrder.ascending(Lists.transform(numbers, rows::column)).sorted(rows.size()));
+        return numbers.isEmpty()
+                ? rows
+                : rows.take(RowOrder.ascending(Lists.transform(numbers, rows::column))
+                        .sorted(rows.size()));
     }
 
     private RowSet numbered(RowSet rows, int input) {
@@ -76,7 +85,10 @@ record InnerJoins(List<Formula> gates, List<Item> items, List<JoinCondition> con
         Edge smallest = null;
         for (int i = 0; i < parts.size(); i++) {
             for (int j = i + 1; j < parts.size(); j++) {
-                var edge = new Edge(parts.get(i), parts.get(j), joining(parts.get(i).inputs(), parts.get(j).inputs()));
+                var edge = new Edge(
+                        parts.get(i),
+                        parts.get(j),
+                        joining(parts.get(i).inputs(), parts.get(j).inputs()));
                 smallest = smallest == null || edge.rows() < smallest.rows() ? edge : smallest;
                 if (!edge.conditions.isEmpty()) {
                     edges.add(edge);
@@ -90,7 +102,9 @@ record InnerJoins(List<Formula> gates, List<Item> items, List<JoinCondition> con
         }
         for (int i = 0; i < items.size(); i++) {
             for (Joined part : parts) {
-                if ((waiting & (1L << i)) != 0 && items.get(i) instanceof Lateral lateral && JoinCondition.isWithin(lateral.reads, part.inputs())) {
+                if ((waiting & (1L << i)) != 0
+                        && items.get(i) instanceof Lateral lateral
+                        && JoinCondition.isWithin(lateral.reads, part.inputs())) {
                     return joinLateral(part, lateral, i, run);
                 }
             }
@@ -129,15 +143,18 @@ record InnerJoins(List<Formula> gates, List<Item> items, List<JoinCondition> con
 
     private Joined semiJoin(Edge edge, QueryRun run) {
         boolean ownersLeft = (edge.left.inputs() & ownersInput) != 0;
-        Pairing pairing = Pairing.of(ownersLeft ? edge.left : edge.right, ownersLeft ? edge.right : edge.left, edge.conditions, true, run);
+        Pairing pairing = Pairing.of(
+                ownersLeft ? edge.left : edge.right, ownersLeft ? edge.right : edge.left, edge.conditions, true, run);
         return new Joined(pairing.leftRowsWithPartners(run), edge.left.inputs() | edge.right.inputs());
     }
 
     private Joined joinLateral(Joined part, Lateral lateral, int input, QueryRun run) {
         Correlated.Owned all = lateral.rows.run(run, part.rows());
-        var found = new Correlated.Owned(Formula.filter(lateral.filter, all.rows(), run), all.owners(), all.ownerOfRows());
+        var found =
+                new Correlated.Owned(Formula.filter(lateral.filter, all.rows(), run), all.owners(), all.ownerOfRows());
         List<Formula> tests = Lists.transform(joining(part.inputs(), 1L << input), JoinCondition::whole);
-        var pairing = new Pairing(part.rows(), numbered(found.rows().withoutOwners(), input), true, found.partners(), tests);
+        var pairing =
+                new Pairing(part.rows(), numbered(found.rows().withoutOwners(), input), true, found.partners(), tests);
         return new Joined(pairing.rows(run), part.inputs() | (1L << input));
     }
 }

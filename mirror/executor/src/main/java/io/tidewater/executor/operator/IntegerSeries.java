@@ -11,6 +11,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** @param bounds the first value, the last and the step, which are known early */
 record IntegerSeries(Slot slot, List<Expr> bounds) implements Operator {
     @Override
@@ -40,6 +41,8 @@ record IntegerSeries(Slot slot, List<Expr> bounds) implements Operator {
         for (int i = 0; i < values.length; i++) {
             values[i] = first + i * step;
         }
-        return RowSet.of(values.length, new Slot[] {slot}, new Vector[] {new LongValues(Representation.INTEGER, values.length, values, null)});
+        return RowSet.of(values.length, new Slot[] {slot}, new Vector[] {
+            new LongValues(Representation.INTEGER, values.length, values, null)
+        });
     }
 }

@@ -3,8 +3,11 @@ package io.tidewater.executor.operator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.rewrite.Leakproof;
+import io.tidewater.dialect.syntax.Source.JoinType;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.operator.PlanFacts.Trait;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,9 +20,6 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.tidewater.dialect.rewrite.Leakproof;
-import io.tidewater.dialect.syntax.Source.JoinType;
-import io.tidewater.executor.operator.PlanFacts.Trait;
 
 /**
  * Compiles one FROM clause with its WHERE, and tests each condition as soon as its inputs are joined. No condition enters
@@ -75,14 +75,25 @@ final class JoinCompiler {
             return rows;
         }
         // What a correlated step gives one owner must not depend on the others, or two readers could disagree.
-        boolean inOrder = items.size() > 1 && !anyRowServes && (correlated || facts.of(from).has(Trait.ORDERED));
-        List<Slot> numbers = inOrder ? Stream.generate(() -> new Slot(SqlType.INT8)).limit(items.size()).toList() : List.of();
-        int driver = IntStream.range(0, items.size()).filter(i -> facts.of(items.get(i)).has(Trait.RECURSION)).findFirst().orElse(0);
+        boolean inOrder = items.size() > 1
+                && !anyRowServes
+                && (correlated || facts.of(from).has(Trait.ORDERED));
+        List<Slot> numbers = inOrder
+                ? Stream.generate(() -> new Slot(SqlType.INT8))
+                        .limit(items.size())
+                        .toList()
+                : List.of();
+        int driver = IntStream.range(0, items.size())
+                .filter(i -> facts.of(items.get(i)).has(Trait.RECURSION))
+                .findFirst()
+                .orElse(0);
         return new InnerJoins(compiler.formulas(gates), inputs, joining, driver, numbers, anyRowServes ? owning : 0);
     }
 
     private static Operator filtered(Operator rows, List<Formula> filter) {
-        return filter.isEmpty() ? rows : (run, outer, prefix) -> Formula.filter(filter, rows.run(run, outer, prefix), run);
+        return filter.isEmpty()
+                ? rows
+                : (run, outer, prefix) -> Formula.filter(filter, rows.run(run, outer, prefix), run);
     }
 
     private void flatten(Plan from) {
@@ -101,7 +112,8 @@ final class JoinCompiler {
         items.forEach(item -> own.addAll(item.slots()));
         int owner = 0;
         while (owner < items.size()
-                && !(facts.of(items.get(owner)).isCorrelated() && Collections.disjoint(facts.of(items.get(owner)).outer(), own))) {
+                && !(facts.of(items.get(owner)).isCorrelated()
+                        && Collections.disjoint(facts.of(items.get(owner)).outer(), own))) {
             owner++;
         }
         if (items.isEmpty() || (correlated && owner == items.size())) {
@@ -148,10 +160,12 @@ final class JoinCompiler {
     /** @param filter the conditions on it alone */
     private InnerJoins.Item input(Plan item, long bit, List<Expr> filter) {
         if (item.equals(Plan.Values.ONE_ROW)) {
-            return new InnerJoins.Plain(filtered(bit == owning ? Operator.OUTER_ROWS : Operator.ONE_ROW, compiler.formulas(filter)));
+            return new InnerJoins.Plain(
+                    filtered(bit == owning ? Operator.OUTER_ROWS : Operator.ONE_ROW, compiler.formulas(filter)));
         }
         PlanFacts.Facts of = facts.of(item);
-        Supplier<Operator> rows = () -> item instanceof Plan.Join join ? paddingJoin(join, filter, of.isCorrelated()) : compiler.step(item);
+        Supplier<Operator> rows = () ->
+                item instanceof Plan.Join join ? paddingJoin(join, filter, of.isCorrelated()) : compiler.step(item);
         if (bit == owning) {
             return new InnerJoins.Plain(filtered(rows.get(), compiler.formulas(filter)));
         } else if (of.isCorrelated()) {
@@ -165,7 +179,9 @@ final class JoinCompiler {
     }
 
     private boolean mayShare(Plan item, List<Expr> filter) {
-        return facts.of(item).has(Trait.TABLE) && !facts.of(item).has(Trait.VOLATILE) && !facts.of(filter).has(Trait.VOLATILE);
+        return facts.of(item).has(Trait.TABLE)
+                && !facts.of(item).has(Trait.VOLATILE)
+                && !facts.of(filter).has(Trait.VOLATILE);
     }
 
     /** Takes from {@code filter} the conditions that it tests itself. */
@@ -173,14 +189,18 @@ final class JoinCompiler {
         Plan kept = join.keepsLeft() ? join.left() : join.right();
         Plan padded = join.keepsLeft() ? join.right() : join.left();
         boolean full = join.type() == JoinType.FULL;
-        if (full ? correlated || facts.of(padded).isCorrelated() : !Collections.disjoint(facts.of(kept).outer(), padded.slots())) {
+        if (full
+                ? correlated || facts.of(padded).isCorrelated()
+                : !Collections.disjoint(facts.of(kept).outer(), padded.slots())) {
             throw new NotCompilable("a right or full join that reads an outer row");
         }
         Operator left = new JoinCompiler(compiler).compile(kept, full ? List.of() : takeOwn(kept, filter), correlated);
         PaddingJoin.Right right;
         if (facts.of(padded).isCorrelated()) {
             right = new PaddingJoin.Lateral(compiler.correlated(
-                    facts.outerSlots(padded, join.on()), mayShare(padded, join.on()), () -> new JoinCompiler(compiler).compile(padded, join.on(), true)));
+                    facts.outerSlots(padded, join.on()),
+                    mayShare(padded, join.on()),
+                    () -> new JoinCompiler(compiler).compile(padded, join.on(), true)));
         } else {
             List<Expr> on = new ArrayList<>(join.on());
             Operator rows = new JoinCompiler(compiler).compile(padded, full ? List.of() : takeOwn(padded, on), false);
@@ -189,9 +209,14 @@ final class JoinCompiler {
                     .mapToLong(slot -> ofRight.contains(slot) ? PaddingJoin.RIGHT : PaddingJoin.LEFT)
                     .reduce(0, (some, other) -> some | other);
             right = new PaddingJoin.Plain(
-                    rows, on.stream().map(test -> JoinCondition.of(test, PaddingJoin.LEFT | PaddingJoin.RIGHT, sides, compiler)).toList(), full);
+                    rows,
+                    on.stream()
+                            .map(test -> JoinCondition.of(test, PaddingJoin.LEFT | PaddingJoin.RIGHT, sides, compiler))
+                            .toList(),
+                    full);
         }
-        return new PaddingJoin(left, compiler.used().of(kept), right, compiler.used().of(padded));
+        return new PaddingJoin(
+                left, compiler.used().of(kept), right, compiler.used().of(padded));
     }
 
     /** Removes and returns the conditions that read nothing but one side. */

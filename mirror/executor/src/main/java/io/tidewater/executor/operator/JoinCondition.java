@@ -7,6 +7,7 @@ import io.tidewater.executor.vector.Representation;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A conjunct over some of a join's inputs, each of which is one bit of a long.
  *
@@ -24,17 +25,28 @@ record JoinCondition(Formula whole, long inputs, @Nullable Sides sides) {
 
     /** @param inputs those that must be joined before it is tested, which may be more than it reads */
     static JoinCondition of(Expr test, long inputs, ToLongFunction<Expr> inputsOf, PlanCompiler compiler) {
-        boolean nullsMatch = test.isCallOf(Core.NOT) && test.children().getFirst().isCallOf(Core.IS_DISTINCT);
-        Comparison comparison = nullsMatch ? Comparison.EQUAL : Comparison.of(test).orElse(Comparison.NOT_EQUAL);
+        boolean nullsMatch =
+                test.isCallOf(Core.NOT) && test.children().getFirst().isCallOf(Core.IS_DISTINCT);
+        Comparison comparison =
+                nullsMatch ? Comparison.EQUAL : Comparison.of(test).orElse(Comparison.NOT_EQUAL);
         Sides sides = null;
-        if (comparison != Comparison.NOT_EQUAL && Long.bitCount(inputs) > 1 && !compiler.facts().isVolatile(test)) {
+        if (comparison != Comparison.NOT_EQUAL
+                && Long.bitCount(inputs) > 1
+                && !compiler.facts().isVolatile(test)) {
             List<Expr> operands = (nullsMatch ? test.children().getFirst() : test).children();
             Expr first = operands.getFirst();
             Expr second = operands.getLast();
             long ofFirst = inputsOf.applyAsLong(first);
             long ofSecond = inputsOf.applyAsLong(second);
-            if (ofFirst != 0 && ofSecond != 0 && (ofFirst & ofSecond) == 0 && Representation.of(first.type()) == Representation.of(second.type())) {
-                sides = new Sides(new Side(first, compiler.formula(first), ofFirst), comparison, new Side(second, compiler.formula(second), ofSecond), nullsMatch);
+            if (ofFirst != 0
+                    && ofSecond != 0
+                    && (ofFirst & ofSecond) == 0
+                    && Representation.of(first.type()) == Representation.of(second.type())) {
+                sides = new Sides(
+                        new Side(first, compiler.formula(first), ofFirst),
+                        comparison,
+                        new Side(second, compiler.formula(second), ofSecond),
+                        nullsMatch);
             }
         }
         return new JoinCondition(compiler.formula(test), inputs, sides);

@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import org.jspecify.annotations.Nullable;
+
 /** An uncorrelated step whose rows are kept for all who ask again. */
 record Once(Operator input, int place) implements Operator {
     @Override

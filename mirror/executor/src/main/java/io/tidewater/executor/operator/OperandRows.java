@@ -5,6 +5,7 @@ import io.tidewater.executor.vector.Vector;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** Rows as expressions see them, with a column for each {@link Operand} of the whole plan. */
 final class OperandRows implements Rows {
     private final RowSet rows;

@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import org.jspecify.annotations.Nullable;
+
 /** One step of a compiled plan. It never changes, so any number of runs may share it. */
 interface Operator {
     /** The outer rows themselves, each as its own owner. */

@@ -1,13 +1,13 @@
 package io.tidewater.executor.operator;
 
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.operator.Pairing.Joined;
+import io.tidewater.executor.operator.Pairing.Pairs;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.operator.Pairing.Joined;
-import io.tidewater.executor.operator.Pairing.Pairs;
 
 /** A left or full join. Its rows come as from nested loops, and then the right side's that have no partner. */
 final class PaddingJoin implements Operator {
@@ -49,7 +49,8 @@ final class PaddingJoin implements Operator {
                 RowSet others = plain.rows.run(run, outer, null);
                 Pairs pairs = own.isEmpty() || others.isEmpty()
                         ? NO_PAIRS
-                        : Pairing.of(new Joined(own, LEFT), new Joined(others, RIGHT), plain.on, false, run).pairs(run);
+                        : Pairing.of(new Joined(own, LEFT), new Joined(others, RIGHT), plain.on, false, run)
+                                .pairs(run);
                 yield padded(own, others, pairs, run);
             }
             case Lateral lateral -> {
@@ -106,7 +107,13 @@ final class PaddingJoin implements Operator {
         if (!from.isEmpty()) {
             return from.take(rows, pads);
         }
-        return RowSet.of(rows.length, new ColumnGroup(slots, rows.length, ColumnGroup.Access.ANY_ROWS,
-                (chosen, _) -> index -> Vector.repeat(slots[index].type(), null, (chosen == null ? rows : chosen).length)));
+        return RowSet.of(
+                rows.length,
+                new ColumnGroup(
+                        slots,
+                        rows.length,
+                        ColumnGroup.Access.ANY_ROWS,
+                        (chosen, _) -> index ->
+                                Vector.repeat(slots[index].type(), null, (chosen == null ? rows : chosen).length)));
     }
 }

@@ -1,7 +1,9 @@
 package io.tidewater.executor.operator;
 
+import com.google.common.primitives.Ints;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.executor.key.Partners;
+import io.tidewater.executor.operator.JoinCondition.Sides;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
@@ -9,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import com.google.common.primitives.Ints;
-import io.tidewater.executor.operator.JoinCondition.Sides;
 
 /**
  * Finds the pairs of rows from two sides that meet some conditions. Partners come from equal keys, or else from a range, or
@@ -50,7 +50,8 @@ final class Pairing {
     static Pairing of(Joined left, Joined right, List<JoinCondition> conditions, boolean leftMustProbe, QueryRun run) {
         run.examine((long) left.rows.size() + right.rows.size());
         boolean leftProbes = leftMustProbe || left.rows.size() >= right.rows.size();
-        Pairing byKeys = leftProbes ? byKeys(left, right, true, conditions, run) : byKeys(right, left, false, conditions, run);
+        Pairing byKeys =
+                leftProbes ? byKeys(left, right, true, conditions, run) : byKeys(right, left, false, conditions, run);
         if (byKeys != null) {
             return byKeys;
         }
@@ -61,7 +62,8 @@ final class Pairing {
                 : byRange(left, right, true, ofRight, conditions, run);
     }
 
-    private static @Nullable Pairing byKeys(Joined probing, Joined others, boolean leftProbes, List<JoinCondition> conditions, QueryRun run) {
+    private static @Nullable Pairing byKeys(
+            Joined probing, Joined others, boolean leftProbes, List<JoinCondition> conditions, QueryRun run) {
         List<Vector> probingKeys = new ArrayList<>();
         List<Vector> otherKeys = new ArrayList<>();
         List<Vector> strictKeys = new ArrayList<>();
@@ -97,7 +99,9 @@ final class Pairing {
             found = found.isEmpty() ? List.of(one) : found;
             for (JoinCondition another : conditions) {
                 Sides second = another.between(others.inputs, probing.inputs);
-                if (second != null && isLowerBound(first) != isLowerBound(second) && first.first().value().equals(second.first().value())) {
+                if (second != null
+                        && isLowerBound(first) != isLowerBound(second)
+                        && first.first().value().equals(second.first().value())) {
                     return List.of(one, another);
                 }
             }
@@ -110,7 +114,12 @@ final class Pairing {
     }
 
     private static Pairing byRange(
-            Joined probing, Joined others, boolean leftProbes, List<JoinCondition> range, List<JoinCondition> conditions, QueryRun run) {
+            Joined probing,
+            Joined others,
+            boolean leftProbes,
+            List<JoinCondition> range,
+            List<JoinCondition> conditions,
+            QueryRun run) {
         Vector values = null;
         Partners.Bound lower = null;
         Partners.Bound upper = null;
@@ -122,14 +131,18 @@ final class Pairing {
                 continue;
             }
             values = values == null ? sides.first().formula().evaluate(others.rows, run) : values;
-            var bound = new Partners.Bound(sides.second().formula().evaluate(probing.rows, run), sides.comparison().holds(0));
+            var bound = new Partners.Bound(
+                    sides.second().formula().evaluate(probing.rows, run),
+                    sides.comparison().holds(0));
             if (isLowerBound(sides)) {
                 lower = bound;
             } else {
                 upper = bound;
             }
         }
-        Partners partners = values == null ? Partners.all(probing.rows.size(), others.rows.size()) : Partners.between(lower, upper, values);
+        Partners partners = values == null
+                ? Partners.all(probing.rows.size(), others.rows.size())
+                : Partners.between(lower, upper, values);
         return new Pairing(probing.rows, others.rows, leftProbes, partners, rest);
     }
 
@@ -164,7 +177,9 @@ final class Pairing {
             if (rest.isEmpty()) {
                 return probing.keep(open);
             } else if (count == 0) {
-                return probing.keep(IntStream.range(0, probing.size()).filter(row -> Bits.get(matched, row)).toArray());
+                return probing.keep(IntStream.range(0, probing.size())
+                        .filter(row -> Bits.get(matched, row))
+                        .toArray());
             }
             var batch = new Pairs(new int[count * width], new int[count * width]);
             int filled = 0;
@@ -175,7 +190,9 @@ final class Pairing {
                 }
             }
             run.examine(filled);
-            for (int row : tested(new Pairs(Selections.first(batch.left, filled), Selections.first(batch.right, filled)), run).left) {
+            for (int row : tested(
+                            new Pairs(Selections.first(batch.left, filled), Selections.first(batch.right, filled)), run)
+                    .left) {
                 Bits.set(matched, row);
             }
         }

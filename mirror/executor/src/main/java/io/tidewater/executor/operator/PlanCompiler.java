@@ -4,19 +4,23 @@ import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.analysis.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Plan.Projection;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.executor.expression.CompiledExpression;
 import io.tidewater.executor.expression.ExpressionCompiler;
 import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.operator.PlanFacts.Trait;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,10 +35,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import io.tidewater.dialect.analysis.Sequence;
-import io.tidewater.dialect.plan.Plan.Projection;
-import io.tidewater.dialect.syntax.Query;
-import io.tidewater.executor.operator.PlanFacts.Trait;
 
 /** Turns one query's steps into operators. The rows of a step have owners exactly if it is correlated. */
 final class PlanCompiler {
@@ -143,7 +143,9 @@ final class PlanCompiler {
 
     private Expr withSlotsForSubqueries(Expr value) {
         if (!(value instanceof Expr.Subquery subquery)) {
-            return !value.isKnownEarly() && value.contains(Expr.Subquery.class::isInstance) ? value.map(this::withSlotsForSubqueries) : value;
+            return !value.isKnownEarly() && value.contains(Expr.Subquery.class::isInstance)
+                    ? value.map(this::withSlotsForSubqueries)
+                    : value;
         }
         List<Projection> alike = subqueries.computeIfAbsent(subquery.query(), _ -> new ArrayList<>());
         for (Projection known : alike) {
@@ -176,7 +178,9 @@ final class PlanCompiler {
         return correlated(
                 of.outer(),
                 of.has(Trait.TABLE) && !of.has(Trait.VOLATILE),
-                () -> anyRowServes ? new JoinCompiler(this).someRowOfEachOwner(query.from(), query.where()) : step(query));
+                () -> anyRowServes
+                        ? new JoinCompiler(this).someRowOfEachOwner(query.from(), query.where())
+                        : step(query));
     }
 
     private boolean isCorrelated(Plan step) {
@@ -185,18 +189,25 @@ final class PlanCompiler {
 
     private Operator once(Operator step, PlanFacts.Facts of) {
         int place = places++;
-        of.rounds().forEach(table -> Objects.requireNonNull(recursions.get(table)).placesOfRound.add(place));
+        recursions.forEach((table, open) -> {
+            if (of.rounds().contains(table)) {
+                open.placesOfRound.add(place);
+            }
+        });
         return new Once(step, place);
     }
 
     private Operator scan(Plan.Scan scan) {
         ScanPlan planned = scans.stream()
-                .filter(each -> each.step().slots().equals(scan.slots()) && each.step().equals(scan))
+                .filter(each ->
+                        each.step().slots().equals(scan.slots()) && each.step().equals(scan))
                 .findFirst()
                 .orElseThrow(() -> new NotCompilable("a table that its answer does not depend on"));
         List<Relation.Attribute> delivered = Lists.transform(planned.outputs(), ScanPlan.Output::column);
         Slot[] slots = used.of(scan);
-        int[] indexes = Arrays.stream(slots).mapToInt(slot -> delivered.indexOf(scan.column(slot))).toArray();
+        int[] indexes = Arrays.stream(slots)
+                .mapToInt(slot -> delivered.indexOf(scan.column(slot)))
+                .toArray();
         if (Arrays.stream(indexes).anyMatch(index -> index < 0)) {
             throw new NotCompilable("a column that its answer does not depend on");
         }
@@ -209,12 +220,23 @@ final class PlanCompiler {
         int size = values.rows().size();
         if (values.expressions().stream().allMatch(Expr.Constant.class::isInstance)) {
             Vector[] constants = new Vector[slots.length];
-            Arrays.setAll(constants, i -> Vector.of(slots[i].type(), values.rows().stream().map(row -> row.get(i).constant()).toList()));
+            Arrays.setAll(
+                    constants,
+                    i -> Vector.of(
+                            slots[i].type(),
+                            values.rows().stream()
+                                    .map(row -> row.get(i).constant())
+                                    .toList()));
             return (_, _, _) -> RowSet.of(size, slots, constants);
         }
         List<Operator> rows = new ArrayList<>();
         for (List<Expr> row : values.rows()) {
-            rows.add(new Project(each, IntStream.range(0, slots.length).mapToObj(i -> new Projection(slots[i], row.get(i))).toList(), this));
+            rows.add(new Project(
+                    each,
+                    IntStream.range(0, slots.length)
+                            .mapToObj(i -> new Projection(slots[i], row.get(i)))
+                            .toList(),
+                    this));
         }
         return new Append(rows, slots);
     }
@@ -238,7 +260,9 @@ final class PlanCompiler {
         Operator table = commonTable(reference.table());
         Slot[] slots = used.of(reference);
         List<Slot> all = reference.table().plan().slots();
-        Slot[] from = Arrays.stream(slots).map(slot -> all.get(reference.slots().indexOf(slot))).toArray(Slot[]::new);
+        Slot[] from = Arrays.stream(slots)
+                .map(slot -> all.get(reference.slots().indexOf(slot)))
+                .toArray(Slot[]::new);
         return (run, outer, prefix) -> table.run(run, outer, prefix).renamed(from, slots);
     }
 
@@ -276,7 +300,8 @@ final class PlanCompiler {
     private Operator grouping(Plan.Grouping grouping) {
         boolean correlated = isCorrelated(grouping);
         var calls = new ArrayList<>(used.among(grouping.aggregates()));
-        Operator rows = inTurn(new JoinCompiler(this).compile(grouping.from(), grouping.where(), correlated), grouping.from(), calls);
+        Operator rows = inTurn(
+                new JoinCompiler(this).compile(grouping.from(), grouping.where(), correlated), grouping.from(), calls);
         return new GroupBy(rows, correlated, grouping, calls, this);
     }
 
@@ -314,12 +339,14 @@ final class PlanCompiler {
 
         Operator rows = new JoinCompiler(this).compile(select.from(), select.where(), correlated);
         List<Projection> windows = takeOut(values, Aggregate.class::isInstance);
-        rows = windows.isEmpty() ? rows : new AddWindows(inTurn(rows, select.from(), windows), correlated, windows, this);
+        rows = windows.isEmpty()
+                ? rows
+                : new AddWindows(inTurn(rows, select.from(), windows), correlated, windows, this);
         for (Projection place : takeOut(values, Sequence::isPlace)) {
             rows = numbered(rows, place.slot());
         }
-        for (List<Projection> sets; !(sets = takeOut(values, PlanCompiler::isInnermostSet)).isEmpty(); ) {
-            rows = new Expand(rows, sets, this);
+        while (values.stream().anyMatch(value -> value.contains(PlanCompiler::isInnermostSet))) {
+            rows = new Expand(rows, takeOut(values, PlanCompiler::isInnermostSet), this);
         }
         if (!order.isEmpty() || !arrangement.distinctOn().isEmpty() || Barrier.cutsRows(select)) {
             if (facts.of(List.of(arrangement.limit(), arrangement.offset())).isCorrelated()) {
@@ -327,10 +354,20 @@ final class PlanCompiler {
             }
             List<Formula> keys = formulas(values.subList(outputs.size(), values.size()));
             rows = new Arrange(
-                    rows, keys.subList(order.size(), keys.size()), order, keys.subList(0, order.size()),
-                    count(arrangement.limit(), Long.MAX_VALUE), count(arrangement.offset(), 0), correlated);
+                    rows,
+                    keys.subList(order.size(), keys.size()),
+                    order,
+                    keys.subList(0, order.size()),
+                    count(arrangement.limit(), Long.MAX_VALUE),
+                    count(arrangement.offset(), 0),
+                    correlated);
         }
-        return new Project(rows, IntStream.range(0, outputs.size()).mapToObj(i -> new Projection(outputs.get(i).slot(), values.get(i))).toList(), this);
+        return new Project(
+                rows,
+                IntStream.range(0, outputs.size())
+                        .mapToObj(i -> new Projection(outputs.get(i).slot(), values.get(i)))
+                        .toList(),
+                this);
     }
 
     private ToLongFunction<QueryRun> count(Expr rows, long ifNull) {
@@ -343,7 +380,8 @@ final class PlanCompiler {
     }
 
     private static boolean isInnermostSet(Expr value) {
-        return (value.isCallOf(Core.UNNEST) || value.isCallOf(Core.ORDINALS)) && !Core.returnsSet(value.children().getFirst());
+        return (value.isCallOf(Core.UNNEST) || value.isCallOf(Core.ORDINALS))
+                && !Core.returnsSet(value.children().getFirst());
     }
 
     /** Puts a slot in place of each outermost part of the values that passes the test. */
@@ -355,7 +393,8 @@ final class PlanCompiler {
 
     private static Expr takeOut(Expr value, Predicate<Expr> test, Map<Expr, Projection> found) {
         if (test.test(value)) {
-            return found.computeIfAbsent(value, _ -> new Projection(new Slot(value.type()), value)).slot();
+            return found.computeIfAbsent(value, _ -> new Projection(new Slot(value.type()), value))
+                    .slot();
         }
         return !value.isKnownEarly() && value.contains(test) ? value.map(child -> takeOut(child, test, found)) : value;
     }

@@ -9,6 +9,7 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.value.Footprint;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -16,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.EnumSet;
 
 /** What each step and expression of a query reads and does, with all that lies within it and is used. */
 final class PlanFacts {
@@ -108,15 +108,21 @@ final class PlanFacts {
             if (step instanceof Plan.Join join) {
                 add(PlanFacts.this.of(join.right()), 0);
             }
+            if (step instanceof Plan.Grouping grouping) {
+                // A call of grouping() reads the keys.
+                grouping.keys().forEach(key -> outer.remove(key.slot()));
+            }
             inputs.forEach(input -> input.slots().forEach(outer::remove));
-            (step instanceof Plan.Join join ? List.of(join.left()) : inputs).forEach(input -> add(PlanFacts.this.of(input), 0));
+            (step instanceof Plan.Join join ? List.of(join.left()) : inputs)
+                    .forEach(input -> add(PlanFacts.this.of(input), 0));
             switch (step) {
                 case Plan.Reference reference -> refer(reference.table());
                 case Plan.Scan _ -> traits.add(Trait.TABLE);
                 case Plan.Series _ -> Collections.addAll(traits, Trait.TABLE, Trait.ORDERED);
                 case Plan.Values values when values.rows().size() > 1 -> traits.add(Trait.ORDERED);
                 case Plan.Select select when !select.arrangement().order().isEmpty() -> traits.add(Trait.ORDERED);
-                case Plan.Combination _ when UsedSlots.appends(step) -> Collections.addAll(traits, Trait.UNION_ALL, Trait.ORDERED);
+                case Plan.Combination _
+                when UsedSlots.appends(step) -> Collections.addAll(traits, Trait.UNION_ALL, Trait.ORDERED);
                 default -> {}
             }
             return facts();

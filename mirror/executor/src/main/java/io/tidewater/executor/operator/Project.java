@@ -3,11 +3,11 @@ package io.tidewater.executor.operator;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.operator.ColumnGroup.Access;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.operator.ColumnGroup.Access;
 
 /**
  * A select list. Like PostgreSQL, which flattens subqueries, it computes a value only for the rows that come to need it.
@@ -28,7 +28,8 @@ final class Project implements Operator {
         List<Plan.Projection> later = new ArrayList<>();
         List<Plan.Projection> now = new ArrayList<>();
         for (Plan.Projection output : outputs) {
-            (output.value() instanceof Slot ? slots : compiler.facts().isVolatile(output.value()) ? now : later).add(output);
+            (output.value() instanceof Slot ? slots : compiler.facts().isVolatile(output.value()) ? now : later)
+                    .add(output);
         }
         passedFrom = slots.stream().map(output -> (Slot) output.value()).toArray(Slot[]::new);
         passed = slotsOf(slots);
@@ -56,6 +57,8 @@ final class Project implements Operator {
                 return index -> stableValues.get(index).evaluate(operands, run);
             }));
         }
-        return varying.length == 0 ? rows : rows.with(varying, Formula.evaluate(varyingValues, from, run).toArray(Vector[]::new));
+        return varying.length == 0
+                ? rows
+                : rows.with(varying, Formula.evaluate(varyingValues, from, run).toArray(Vector[]::new));
     }
 }

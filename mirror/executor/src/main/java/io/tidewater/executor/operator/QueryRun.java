@@ -8,6 +8,7 @@ import io.tidewater.scan.Scan;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+
 /** All that changes while a compiled query runs, on one thread. */
 final class QueryRun extends Evaluation {
     /** All steps together may handle so many times the rows that any one may. */
@@ -24,7 +25,13 @@ final class QueryRun extends Evaluation {
     private long scanned;
     private long handled;
 
-    QueryRun(Evaluator evaluator, List<Operand> operands, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps, int places) {
+    QueryRun(
+            Evaluator evaluator,
+            List<Operand> operands,
+            IntFunction<Scan> scans,
+            long maxRows,
+            Runnable betweenSteps,
+            int places) {
         super(evaluator);
         this.operands = operands;
         this.scans = scans;

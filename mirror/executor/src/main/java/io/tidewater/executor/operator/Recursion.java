@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** A recursive common table, round by round. */
 final class Recursion implements Operator {
     /** A row that a UNION has met. */
@@ -28,7 +29,8 @@ final class Recursion implements Operator {
         @Override
         public boolean equals(Object other) {
             return other instanceof Seen that
-                    && IntStream.range(0, columns.size()).allMatch(i -> columns.get(i).same(row, that.columns.get(i), that.row));
+                    && IntStream.range(0, columns.size())
+                            .allMatch(i -> columns.get(i).same(row, that.columns.get(i), that.row));
         }
 
         @Override
@@ -95,6 +97,8 @@ final class Recursion implements Operator {
         Collections.addAll(columns, round.columns(slots));
         long[] hashes = new long[round.size()];
         columns.forEach(column -> column.hashInto(hashes));
-        return round.keep(IntStream.range(0, hashes.length).filter(row -> seen.add(new Seen(columns, row, hashes[row]))).toArray());
+        return round.keep(IntStream.range(0, hashes.length)
+                .filter(row -> seen.add(new Seen(columns, row, hashes[row])))
+                .toArray());
     }
 }

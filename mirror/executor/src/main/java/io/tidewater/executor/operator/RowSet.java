@@ -2,6 +2,7 @@ package io.tidewater.executor.operator;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.operator.ColumnGroup.Access;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
@@ -11,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.operator.ColumnGroup.Access;
 
 /** All the rows of a step. Choosing among them copies no values. */
 final class RowSet {

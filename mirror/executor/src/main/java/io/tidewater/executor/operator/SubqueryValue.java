@@ -6,6 +6,7 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.key.Partners;
+import io.tidewater.executor.operator.Correlated.Owned;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
@@ -14,7 +15,6 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import java.util.List;
-import io.tidewater.executor.operator.Correlated.Owned;
 
 /** A subquery in an expression, computed for the rows that come to it. */
 final class SubqueryValue implements Operand {
@@ -31,9 +31,14 @@ final class SubqueryValue implements Operand {
         this.query = query;
         this.operand = operand;
         type = subquery.type();
-        value = form == Expr.Subquery.Form.EXISTS ? new Slot(SqlType.BOOL) : subquery.query().slots().getFirst();
-        if (form == Expr.Subquery.Form.ANY && Representation.of(value.type()) != Representation.of(subquery.operand().type())) {
-            throw new NotCompilable("a comparison of " + subquery.operand().type() + " with a subquery's " + value.type());
+        value = form == Expr.Subquery.Form.EXISTS
+                ? new Slot(SqlType.BOOL)
+                : subquery.query().slots().getFirst();
+        if (form == Expr.Subquery.Form.ANY
+                && Representation.of(value.type())
+                        != Representation.of(subquery.operand().type())) {
+            throw new NotCompilable(
+                    "a comparison of " + subquery.operand().type() + " with a subquery's " + value.type());
         }
     }
 
@@ -56,7 +61,9 @@ final class SubqueryValue implements Operand {
         int[] owners = found.rows().owners();
         for (int row = 0; row < owners.length; row++) {
             if (only[owners[row]] >= 0) {
-                throw new PgException(SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+                throw new PgException(
+                        SqlState.CARDINALITY_VIOLATION,
+                        "more than one row returned by a subquery used as an expression");
             }
             only[owners[row]] = row;
         }
@@ -75,7 +82,9 @@ final class SubqueryValue implements Operand {
         run.handle(found.rows().size());
         Vector values = found.rows().column(value);
         int[] owners = found.rows().owners();
-        long[] truths = comparison == Comparison.EQUAL ? findEqual(operands, values, found) : compareWithExtremes(operands, values, owners, found);
+        long[] truths = comparison == Comparison.EQUAL
+                ? findEqual(operands, values, found)
+                : compareWithExtremes(operands, values, owners, found);
         boolean[] hasRows = new boolean[found.owners()];
         boolean[] hasNull = new boolean[found.owners()];
         long[] unknown = null;
@@ -97,7 +106,8 @@ final class SubqueryValue implements Operand {
 
     private static long[] findEqual(Vector operands, Vector values, Owned found) {
         List<Vector> keys = found.rows().ownerKeys();
-        List<Vector> probing = keys.isEmpty() ? List.of(operands) : List.of(RowSet.integers(found.ownerOfRows()), operands);
+        List<Vector> probing =
+                keys.isEmpty() ? List.of(operands) : List.of(RowSet.integers(found.ownerOfRows()), operands);
         keys.add(values);
         Partners partners = Partners.withSameKeys(probing, keys);
         partners.dropNulls(operands);
@@ -117,7 +127,8 @@ final class SubqueryValue implements Operand {
             int owner = owners[row];
             if (!values.isNull(row)) {
                 least[owner] = least[owner] < 0 || values.compare(row, values, least[owner]) < 0 ? row : least[owner];
-                greatest[owner] = greatest[owner] < 0 || values.compare(row, values, greatest[owner]) > 0 ? row : greatest[owner];
+                greatest[owner] =
+                        greatest[owner] < 0 || values.compare(row, values, greatest[owner]) > 0 ? row : greatest[owner];
             }
         }
         long[] truths = new long[operands.size()];

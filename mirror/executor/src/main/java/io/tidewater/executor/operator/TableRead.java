@@ -2,6 +2,7 @@ package io.tidewater.executor.operator;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.operator.ColumnGroup.Access;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.StoredColumns;
 import io.tidewater.executor.vector.Vector;
@@ -10,7 +11,6 @@ import io.tidewater.scan.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.operator.ColumnGroup.Access;
 
 /** The rows of one of the statement's scans, which is read once however often the step runs. */
 final class TableRead implements Operator {
@@ -38,7 +38,9 @@ final class TableRead implements Operator {
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
         long wanted = prefix == null ? Long.MAX_VALUE : Math.max(prefix.rows(), LEAST_PREFIX);
         Progress read = readUpTo(wanted, run);
-        RowSet rows = read.batches.size() == 1 ? read.batches.getFirst() : RowSet.concat(List.copyOf(read.batches), slots, Access.STORED_ROWS);
+        RowSet rows = read.batches.size() == 1
+                ? read.batches.getFirst()
+                : RowSet.concat(List.copyOf(read.batches), slots, Access.STORED_ROWS);
         if (prefix != null && (read.cursor != null || read.size > wanted)) {
             prefix.noteCut();
             return rows.keep(Selections.all((int) wanted));

@@ -7,6 +7,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.value.Footprint;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,7 +17,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.tidewater.dialect.syntax.Query;
 
 /** Finds the slots that a query's answer depends on, so that nothing else is compiled or read. */
 final class UsedSlots {
@@ -43,7 +43,9 @@ final class UsedSlots {
 
     /** With those that multiply rows, even if nothing reads them. */
     List<Plan.Projection> among(List<Plan.Projection> outputs) {
-        return outputs.stream().filter(output -> used.contains(output.slot()) || Core.returnsSet(output.value())).toList();
+        return outputs.stream()
+                .filter(output -> used.contains(output.slot()) || Core.returnsSet(output.value()))
+                .toList();
     }
 
     boolean hasSeveralReaders(CommonTable table) {
@@ -52,7 +54,9 @@ final class UsedSlots {
 
     /** Rows come in their usual order anyway. */
     static List<SortKey> orderOf(Plan.Select select) {
-        return select.arrangement().isMerelyUsual() ? List.of() : select.arrangement().order();
+        return select.arrangement().isMerelyUsual()
+                ? List.of()
+                : select.arrangement().order();
     }
 
     /** The expressions that decide which rows a step has, and their order. */
@@ -65,7 +69,10 @@ final class UsedSlots {
                 orderOf(select).forEach(key -> values.add(key.value()));
                 values.add(select.arrangement().limit());
                 values.add(select.arrangement().offset());
-                select.outputs().stream().map(Plan.Projection::value).filter(Core::returnsSet).forEach(values::add);
+                select.outputs().stream()
+                        .map(Plan.Projection::value)
+                        .filter(Core::returnsSet)
+                        .forEach(values::add);
             }
             case Plan.Grouping grouping -> {
                 values.addAll(grouping.where());

@@ -6,7 +6,6 @@ import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.RunningQuery;
-import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
@@ -14,7 +13,6 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

@@ -1,21 +1,21 @@
 package io.tidewater.query.server;
 
 import com.google.common.math.LongMath;
+import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Work;
-import io.tidewater.executor.operator.CompiledQuery;
-import io.tidewater.executor.operator.TooLarge;
-import io.tidewater.scan.Scan;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import io.micrometer.core.instrument.Counter;
 import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.JavaAnswer;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
+import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
+import io.tidewater.scan.Scan;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Runs queries in Java, on their sessions' threads, and notes how large they prove. */
 final class JavaRuns {
@@ -82,7 +82,8 @@ final class JavaRuns {
                 return null;
             }
             running.expectRows(expectedRows);
-            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows))).orElse(null);
+            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows)))
+                    .orElse(null);
             if (answer == null) {
                 handedOver.increment();
             } else {
@@ -97,7 +98,8 @@ final class JavaRuns {
 
     private static @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows) {
         try {
-            CompiledQuery.Result result = compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay);
+            CompiledQuery.Result result =
+                    compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay);
             return JavaAnswer.of(compiled.outputs(), result, MAX_RESULT_BYTES);
         } catch (TooLarge _) {
             return null;

@@ -83,7 +83,8 @@ public final class QueryBackend implements Backend {
 
     @Override
     public List<SettingDefinition> settings() {
-        return Stream.of(Convention.DEFINITIONS, SessionReads.SETTINGS, List.of(JavaRuns.setting(shared.context()))).flatMap(List::stream)
+        return Stream.of(Convention.DEFINITIONS, SessionReads.SETTINGS, List.of(JavaRuns.setting(shared.context())))
+                .flatMap(List::stream)
                 .toList();
     }
 

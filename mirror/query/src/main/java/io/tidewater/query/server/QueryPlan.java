@@ -1,7 +1,5 @@
 package io.tidewater.query.server;
 
-import io.tidewater.executor.expression.NotCompilable;
-import io.tidewater.executor.operator.CompiledQuery;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
@@ -12,6 +10,8 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.duckdb.DuckQuery;
+import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.Field;

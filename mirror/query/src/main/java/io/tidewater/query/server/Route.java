@@ -1,8 +1,8 @@
 package io.tidewater.query.server;
 
-import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.dialect.shape.PlainTotals;
 import io.tidewater.engine.spread.SpreadScans;
+import io.tidewater.executor.operator.CompiledQuery;
 
 /** How one run of a query is answered. {@link Router} chooses it. Every route gives an answer that PostgreSQL could give. */
 sealed interface Route {

@@ -1,19 +1,19 @@
 package io.tidewater.query.server;
 
-import io.tidewater.base.NodeContext;
-import io.tidewater.executor.operator.CompiledQuery;
-import io.tidewater.pgsql.PgException;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.NodeContext;
 import io.tidewater.engine.Answer;
 import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.Placement;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.spread.SpreadScans;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.Statement;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.server.RunSizes.Size;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses each query's {@link Route} before any row is read, and sends it that way.
@@ -61,7 +61,9 @@ final class Router {
 
     private Route routeOfScan(BoundQuery query) {
         return spread.routeOf(query)
-                .or(() -> JavaRuns.compiled(query).filter(_ -> !query.plan().sizes().isLarge(query.sizeKey())).map(Route.Middling::new))
+                .or(() -> JavaRuns.compiled(query)
+                        .filter(_ -> !query.plan().sizes().isLarge(query.sizeKey()))
+                        .map(Route.Middling::new))
                 .orElseGet(Route.DuckDb::new);
     }
 
@@ -121,10 +123,15 @@ final class Router {
         Placement placement = engine.place(query.job(false), query.running());
         Size size = JavaRuns.compiled(query).isPresent() ? JavaRuns.expectedSize(query) : Size.LARGE;
         if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
-            return new Description("Java", Statement.Verdict.no("its rows are few").text());
+            return new Description(
+                    "Java", Statement.Verdict.no("its rows are few").text());
         }
         Statement.Verdict shapes = maintained.explain(query);
-        Route route = maintained.formOf(query).filter(_ -> shapes.answers()).<Route>map(Route.Maintained::new).orElseGet(() -> routeOfScan(query));
+        Route route = maintained
+                .formOf(query)
+                .filter(_ -> shapes.answers())
+                .<Route>map(Route.Maintained::new)
+                .orElseGet(() -> routeOfScan(query));
         String name = switch (route) {
             case Route.Maintained _ -> "maintained";
             case Route.Spread _ -> "totals on all query nodes";

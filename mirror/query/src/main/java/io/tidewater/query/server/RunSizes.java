@@ -1,13 +1,13 @@
 package io.tidewater.query.server;
 
 import io.tidewater.dialect.Binding;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How large one plan's runs have proved, by the values that they search for and the lengths of their ranges. Finding that out can
@@ -48,7 +48,8 @@ final class RunSizes {
             case Filter.And(List<Filter> terms) -> keyOf(terms, nowMicros);
             case Filter.Or(List<Filter> terms) -> keyOf(terms, nowMicros);
             case Filter.In in -> in.values().hashCode();
-            case Filter.Range range -> Long.numberOfLeadingZeros(end(range.upper(), nowMicros) - end(range.lower(), 0)) / 2;
+            case Filter.Range range ->
+                Long.numberOfLeadingZeros(end(range.upper(), nowMicros) - end(range.lower(), 0)) / 2;
             case Filter.NotIn _, Filter.IsNull _ -> 0;
         };
     }

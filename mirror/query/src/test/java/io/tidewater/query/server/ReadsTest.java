@@ -13,6 +13,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -170,7 +171,20 @@ class ReadsTest {
     }
 
     @Test
+    void javaReusesItsAnswerOfManyRows() throws SQLException {
+        server.commitNumbers(100_000);
+        String sum = "SELECT sum(n) FROM (SELECT DISTINCT n % 10 AS n FROM numbers UNION ALL SELECT 1) s";
+
+        assertThat(rows(live, sum)).containsExactly("46");
+        assertThat(rows(live, sum)).containsExactly("46");
+
+        assertThat(server.metrics.counter("java_answers").count()).isEqualTo(1);
+        assertThat(server.metrics.counter("duckdb_runs").count()).isZero();
+    }
+
+    @Test
     void anAnswerIsReusedOnlyAtItsOwnPosition() throws SQLException {
+        QueryExecutor.DUCKDB.chosenIn(live);
         String sum = "SELECT sum(n) FROM numbers";
         assertThat(rows(live, sum)).containsExactly("55");
         assertThat(rows(live, sum)).containsExactly("55");
@@ -189,7 +203,7 @@ class ReadsTest {
         var together = new Phaser(4);
         server.mirror.beforeRead = together::arriveAndAwaitAdvance;
         Callable<List<String>> analyst = () -> {
-            try (Connection connection = server.connect()) {
+            try (Connection connection = QueryExecutor.DUCKDB.chosenIn(server.connect())) {
                 return rows(connection, "SELECT max(a.n + b.n) FROM numbers a, numbers b");
             }
         };

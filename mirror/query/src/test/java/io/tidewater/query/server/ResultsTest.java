@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
@@ -16,6 +15,7 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.QueryExecutor;
 import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -31,16 +31,16 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -63,9 +63,9 @@ class ResultsTest {
     }
 
     @BeforeEach
- void chooseExecutor() {
- executor.chosenIn(live);
-}
+    void chooseExecutor() {
+        executor.chosenIn(live);
+    }
 
     @AfterAll
     static void stop() throws SQLException {

@@ -57,7 +57,9 @@ class SharingTest {
         server = new TestServer(
                 dir,
                 Map.of(
-"query.java_rows", "0", "query.heavy_queries",
+                        "query.java_rows",
+                        "0",
+                        "query.heavy_queries",
                         "1",
                         "query.heavy_threads",
                         "2",
@@ -160,7 +162,16 @@ class SharingTest {
         assertThat(rows(owner, pairs.formatted(2))).containsExactly("200000");
 
         try (var diskless = new TestServer(
-                        dir, Map.of("query.java_rows", "0", "query.heavy_threads", "2", "query.memory", "200MB", "query.spill", "0"));
+                        dir,
+                        Map.of(
+                                "query.java_rows",
+                                "0",
+                                "query.heavy_threads",
+                                "2",
+                                "query.memory",
+                                "200MB",
+                                "query.spill",
+                                "0"));
                 Connection connection = diskless.connect()) {
             diskless.commitNumbers(100_000);
             assertThat(failure(connection, pairs.formatted(70)))

@@ -4,8 +4,8 @@ import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.SmallBudget;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,15 +13,15 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -6,9 +6,9 @@ import static io.tidewater.testkit.tenants.TenantQueries.ask;
 import static io.tidewater.testkit.tenants.TenantQueries.essence;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Probe;
@@ -151,7 +151,7 @@ class RowSecurityIT {
     void aKeyLookupFindsOnlyTheTenantsRow() {
         String sql = "SELECT txt FROM items WHERE id = 4";
         QueryExecutor.JAVA.chosenIn(pool);
- long before = total("java_answers_total");
+        long before = total("java_answers_total");
 
         assertThat(SHOPS.stream().map(shop -> essence(ask(pool, shop, sql))))
                 .containsExactly(List.of(), List.of("[hidden]"), List.of());
@@ -169,9 +169,9 @@ class RowSecurityIT {
                 "SELECT stddev(i.txt::int) FROM items i JOIN sales s ON s.id = i.sale JOIN many m ON m.item = s.id"
             })
     void nothingIsComputedForAHiddenRow(String sql) {
-for (QueryExecutor executor : QueryExecutor.values()) {
-assertThat(ask(executor.chosenIn(pool), SHOPS.getFirst(), sql)).isInstanceOf(Answer.Table.class);
-}
+        for (QueryExecutor executor : QueryExecutor.values()) {
+            assertThat(ask(executor.chosenIn(pool), SHOPS.getFirst(), sql)).isInstanceOf(Answer.Table.class);
+        }
     }
 
     /** The rows that the function passes over would otherwise decide whether the division fails. */
@@ -182,9 +182,10 @@ assertThat(ask(executor.chosenIn(pool), SHOPS.getFirst(), sql)).isInstanceOf(Ans
         Tenant shop = SHOPS.getFirst();
 
         for (String query : List.of(sql, sql + " AND 1 / item >= 0")) {
-for (QueryExecutor executor : QueryExecutor.values()) {
-assertThat(essence(ask(executor.chosenIn(pool), shop, query))).isEqualTo(essence(ask(source, shop, query)));
-}
+            for (QueryExecutor executor : QueryExecutor.values()) {
+                assertThat(essence(ask(executor.chosenIn(pool), shop, query)))
+                        .isEqualTo(essence(ask(source, shop, query)));
+            }
         }
         assertThat(essence(ask(pool, shop, "EXPLAIN " + sql + " AND 1 / item >= 0")))
                 .anyMatch(line -> line.contains("Scan on public.many"))

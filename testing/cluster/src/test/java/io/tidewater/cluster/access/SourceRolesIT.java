@@ -5,12 +5,12 @@ import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.testkit.QueryExecutor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.tidewater.base.Json;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.net.URI;

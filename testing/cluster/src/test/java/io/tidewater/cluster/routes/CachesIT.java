@@ -4,8 +4,8 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -70,10 +70,10 @@ class CachesIT {
                 List<Twins> sessions = new ArrayList<>();
                 for (Connection mirror : List.of(
                         cluster.mirror("live"), cluster.mirror("live"), cluster.mirror("applied"), analyst(cluster))) {
- // Java computes so few rows anew each time.
- sessions.add(new Twins(postgres.connect("alike"), QueryExecutor.DUCKDB.chosenIn(mirror)));
- }
- sessions.add(new Twins(postgres.connect("alike"), cluster.mirror("live")));
+                    // Java computes so few rows anew each time.
+                    sessions.add(new Twins(postgres.connect("alike"), QueryExecutor.DUCKDB.chosenIn(mirror)));
+                }
+                sessions.add(new Twins(postgres.connect("alike"), cluster.mirror("live")));
                 var queries = new LookalikeQueries(random);
                 for (int round = 0; round < ROUNDS; round++) {
                     change(writer, sessions);

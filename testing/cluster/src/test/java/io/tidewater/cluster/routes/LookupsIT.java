@@ -5,8 +5,8 @@ import static io.tidewater.cluster.TestCluster.update;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -96,7 +96,9 @@ class LookupsIT {
                         .toList(),
                 source,
                 mirror);
-        assertThat(javaAnswers(cluster) - before).as("all but the join and the errors").isEqualTo(4);
+        assertThat(javaAnswers(cluster) - before)
+                .as("all but the join and the errors")
+                .isEqualTo(4);
     }
 
     private static void compare(List<Probe> probes, Connection source, Connection mirror) {

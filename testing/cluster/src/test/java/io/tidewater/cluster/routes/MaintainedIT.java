@@ -4,9 +4,9 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +55,8 @@ class MaintainedIT {
                           (SELECT string_agg(md5(i || 'x' || n), '') FROM generate_series(1, 400) i WHERE n % 50 = 0)
                           FROM generate_series(1, 1000) n;
                         INSERT INTO readings SELECT 'tense', md5((n % 3)::text)::uuid, 60 + n % 20 FROM generate_series(1, 200) n""");
-                try (var cluster = TestCluster.ofPostgres(dir, postgres.url(database), "query.result_cache=0", QueryExecutor.WITHOUT_JAVA);
+                try (var cluster = TestCluster.ofPostgres(
+                                dir, postgres.url(database), "query.result_cache=0", QueryExecutor.WITHOUT_JAVA);
                         Connection live = cluster.mirror("live")) {
                     compareUntilMaintained(source, live, "nothing");
                     for (String change : CHANGES) {

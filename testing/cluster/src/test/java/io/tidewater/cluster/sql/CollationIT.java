@@ -1,18 +1,18 @@
 package io.tidewater.cluster.sql;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.cluster.TestCluster;
 import com.google.common.collect.Maps;
-import java.util.Map;
-import io.tidewater.testkit.corpus.Probe;
+import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Probe;
 import io.tidewater.testkit.corpus.Verdicts;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,23 +60,21 @@ class CollationIT {
                                             .getFirst());
 
                     List<Probe> queries = generator.queries(Integer.getInteger("collation.each", 4));
-Map<Probe, Answer> expected = Maps.toMap(queries, query -> Answer.of(source, query));
-for (QueryExecutor executor : QueryExecutor.values()) {
-executor.chosenIn(live);
-Verdicts verdicts = Verdicts.of(queries, expected::get,
-                            query -> Answer.of(live, query),
-                            0);
+                    Map<Probe, Answer> expected = Maps.toMap(queries, query -> Answer.of(source, query));
+                    for (QueryExecutor executor : QueryExecutor.values()) {
+                        executor.chosenIn(live);
+                        Verdicts verdicts = Verdicts.of(queries, expected::get, query -> Answer.of(live, query), 0);
 
-                    verdicts.save(Path.of(
-                            "target",
-                            "differential",
-                            "collation-%d-%s-%s.txt".formatted(version, locale.replaceAll("\\W", ""), executor)));
-                    assertThat(verdicts.wrong()).as("%s", verdicts).isEmpty();
-                    assertThat(verdicts.refused()).as("%s", verdicts).isEmpty();
-                    assertThat(verdicts.otherErrors()).as("%s", verdicts).isEmpty();
-                    assertThat(verdicts.same())
-                            .isGreaterThan(10 * verdicts.failedAlike().size());
-}
+                        verdicts.save(Path.of(
+                                "target",
+                                "differential",
+                                "collation-%d-%s-%s.txt".formatted(version, locale.replaceAll("\\W", ""), executor)));
+                        assertThat(verdicts.wrong()).as("%s", verdicts).isEmpty();
+                        assertThat(verdicts.refused()).as("%s", verdicts).isEmpty();
+                        assertThat(verdicts.otherErrors()).as("%s", verdicts).isEmpty();
+                        assertThat(verdicts.same())
+                                .isGreaterThan(10 * verdicts.failedAlike().size());
+                    }
                 }
             }
         }

@@ -3,8 +3,10 @@ package io.tidewater.cluster.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.tidewater.cluster.MirroredPostgres;
 import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.corpus.Probe;
@@ -18,6 +20,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,9 +38,26 @@ class DialectIT {
         Verdicts compare(String name, List<Probe> queries, String zone, double tolerance) throws SQLException {
             TestCluster.update(source, "SET TimeZone = '" + zone + "'");
             TestCluster.update(live, "SET TimeZone = '" + zone + "'");
-            Verdicts verdicts =
-                    Verdicts.of(queries, probe -> Answer.of(source, probe), probe -> Answer.of(live, probe), tolerance);
-            verdicts.save(Path.of("target", "differential", name + "-" + zone.replaceFirst(".*/", "") + ".txt"));
+            Map<Probe, Answer> expected = Maps.toMap(queries, probe -> Answer.of(source, probe));
+            Verdicts inDuckDb = compare(QueryExecutor.DUCKDB, name, queries, expected, zone, tolerance);
+            Verdicts inJava = compare(QueryExecutor.JAVA, name, queries, expected, zone, tolerance);
+            assertThat(inJava.same()).isGreaterThanOrEqualTo(inDuckDb.same());
+            assertThat(inJava.failedAlike())
+                    .hasSizeGreaterThanOrEqualTo(inDuckDb.failedAlike().size());
+            return inDuckDb;
+        }
+
+        private Verdicts compare(
+                QueryExecutor executor,
+                String name,
+                List<Probe> queries,
+                Map<Probe, Answer> expected,
+                String zone,
+                double tolerance) {
+            executor.chosenIn(live);
+            Verdicts verdicts = Verdicts.of(queries, expected::get, probe -> Answer.of(live, probe), tolerance);
+            verdicts.save(Path.of(
+                    "target", "differential", "%s-%s-%s.txt".formatted(name, zone.replaceFirst(".*/", ""), executor)));
             assertThat(verdicts.wrong()).isEmpty();
             // Unlike the dialect's own tests, a real mirror learns of the source's collations.
             assertThat(verdicts.refusedQueries()).isSubsetOf(Corpus.refusedAmong(queries, zone));

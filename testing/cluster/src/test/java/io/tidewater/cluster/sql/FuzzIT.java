@@ -3,6 +3,7 @@ package io.tidewater.cluster.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cluster.MirroredPostgres;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -33,14 +34,16 @@ class FuzzIT {
     @Test
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
         MirroredPostgres.with(folder, LOCALE, Samples::create, Samples::change, both -> {
-            knownCasesAgree(both);
+            for (QueryExecutor executor : QueryExecutor.values()) {
+                knownCasesAgree(both, executor);
+            }
             Report report = CAMPAIGN.run(() -> inText(both.source()), () -> inText(both.live()), FuzzIT::askVersion18);
             report.save(Path.of("target", "differential", "fuzz.txt"));
 
             assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
             // Single seeds are run to reproduce a finding, and may well be refused.
             assertThat(report.count(Outcome.EQUAL)).as("%s", report).isGreaterThanOrEqualTo((int)
-                    (CAMPAIGN.queries() / 100 * 70));
+                    (CAMPAIGN.queries() / 100 * 70 * QueryExecutor.values().length));
         });
     }
 
@@ -58,9 +61,9 @@ class FuzzIT {
         }
     }
 
-    private static void knownCasesAgree(MirroredPostgres both) throws SQLException {
+    private static void knownCasesAgree(MirroredPostgres both, QueryExecutor executor) throws SQLException {
         try (Connection source = both.source();
-                Connection live = both.live()) {
+                Connection live = executor.chosenIn(both.live())) {
             List<Probe> cases = Corpus.queries("rewrites");
             Verdicts verdicts =
                     Verdicts.of(cases, probe -> Answer.of(source, probe), probe -> Answer.of(live, probe), 0);

@@ -4,9 +4,9 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Probe;
@@ -399,7 +399,10 @@ class ViewsIT {
     private static void assertSame(String query) {
         Answer expected = ask(source, query);
         for (QueryExecutor executor : QueryExecutor.values()) {
-            assertThat(ask(executor.chosenIn(live), query)).as("%s in %s", query, executor).isEqualTo(expected).isInstanceOf(Answer.Table.class);
+            assertThat(ask(executor.chosenIn(live), query))
+                    .as("%s in %s", query, executor)
+                    .isEqualTo(expected)
+                    .isInstanceOf(Answer.Table.class);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.testkit.fuzz;
 
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Probe;
 import io.tidewater.testkit.fuzz.Phrase.Drawn;
@@ -16,7 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Compares the answers to the queries of consecutive seeds.
+ * Compares each executor's answers to the queries of consecutive seeds.
  *
  * @param kind the grammar's name for what to draw, such as {@code query}
  */
@@ -55,13 +56,18 @@ public record Campaign(String kind, long firstSeed, long queries, int threads) {
             String settings = new Generator(block).draw("settings").text();
             judge.set(settings);
             for (long seed = Math.max(block * BLOCK, firstSeed); seed < Math.min((block + 1) * BLOCK, end); seed++) {
-                compare(judge, new Generator(seed).draw(kind), "seed " + seed + "; " + settings, report);
+                Drawn query = new Generator(seed).draw(kind);
+                Answer expected = judge.expected(query);
+                for (QueryExecutor executor : QueryExecutor.values()) {
+                    executor.chosenIn(judge.tidewater());
+                    compare(judge, query, expected, "seed " + seed + " in " + executor + "; " + settings, report);
+                }
             }
         }
     }
 
-    private static void compare(Judge judge, Drawn query, String origin, Report report) {
-        Verdict verdict = judge.judge(query);
+    private static void compare(Judge judge, Drawn query, Answer expected, String origin, Report report) {
+        Verdict verdict = judge.judge(query, expected);
         if (verdict.outcome() != Outcome.DIFFERENT || report.count(Outcome.DIFFERENT) >= MAX_SHRUNK) {
             report.add(verdict.outcome(), verdict.cause(), example(origin, query, verdict));
             return;

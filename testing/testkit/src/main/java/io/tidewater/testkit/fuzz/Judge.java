@@ -32,8 +32,15 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
     }
 
     Verdict judge(Drawn query) {
+        return judge(query, expected(query));
+    }
+
+    Answer expected(Drawn query) {
+        return Answer.of(postgres, probe(query.text()));
+    }
+
+    Verdict judge(Drawn query, Answer theirs) {
         Probe probe = probe(query.text());
-        Answer theirs = Answer.of(postgres, probe);
         if (theirs instanceof Failure failure && failure.sqlState().equals(TIMEOUT)) {
             return Verdict.of(Outcome.TOO_SLOW, "");
         }
