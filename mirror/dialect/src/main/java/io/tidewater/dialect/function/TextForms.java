@@ -33,6 +33,8 @@ public final class TextForms {
     private static final Map<String, String> RELATIVE_TIMES = Map.of(
             "now", "now()", "today", "current_date", "tomorrow", "current_date + 1", "yesterday", "current_date - 1");
 
+    private static final Operation STORED_OID = Core.CONVERT.computedBy(a -> Long.valueOf((String) a.value(0)));
+
     private TextForms() {}
 
     /** The type in which a scan delivers a column. */
@@ -43,7 +45,7 @@ public final class TextForms {
     /** A column, from the slot in which a scan delivers it. */
     public static Expr fromScan(Functions functions, Slot slot, SqlType type) {
         if (type.is(Kind.OPAQUE) && type.identity() == PgType.OID) {
-            return Call.of(Core.CONVERT, SqlType.OID, slot);
+            return Call.of(STORED_OID, SqlType.OID, slot);
         }
         Optional<Expr> shown =
                 type.scalar().is(Kind.OPAQUE) ? OpaqueFunctions.forSession(functions, slot, type) : Optional.empty();

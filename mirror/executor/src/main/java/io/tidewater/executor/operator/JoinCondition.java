@@ -19,7 +19,7 @@ record JoinCondition(Formula whole, long inputs, @Nullable Sides sides) {
     /** @param nullsMatch whether it is IS NOT DISTINCT FROM */
     record Sides(Side first, Comparison comparison, Side second, boolean nullsMatch) {
         Sides mirrored() {
-            return new Sides(second, comparison.mirrored(), first, nullsMatch);
+            return new Sides(/* first= */ second, comparison.mirrored(), /* second= */ first, nullsMatch);
         }
     }
 
