@@ -115,6 +115,6 @@ final class JavaMirror extends DuckDbMirror {
     @Override
     public void close() throws SQLException {
         super.close();
-        assertThat(leftToDuckDb).as("left to DuckDB, of %d queries", runs).hasSizeLessThanOrEqualTo(runs / 2);
+        assertThat(leftToDuckDb).as("left to DuckDB, of %d queries", runs).hasSizeLessThanOrEqualTo(runs / 100);
     }
 }

@@ -159,7 +159,7 @@ final class Pairing {
 
     Pairs pairs(QueryRun run) {
         Pairs pairs = probed(run);
-        return leftProbes ? pairs : new Pairs(pairs.right, pairs.left);
+        return leftProbes ? pairs : new Pairs(/* left= */ pairs.right, /* right= */ pairs.left);
     }
 
     /** It tests ever more partners of the rows that still lack one. */

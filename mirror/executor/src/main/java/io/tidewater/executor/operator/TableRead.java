@@ -52,7 +52,7 @@ final class TableRead implements Operator {
         var read = (Progress) run.kept(scan);
         if (read == null) {
             read = new Progress();
-            read.cursor = run.scan(scan).open().cursor();
+            read.cursor = run.scan(scan).open().cursor(Integer.MAX_VALUE);
             run.keep(scan, read);
         }
         while (read.cursor != null && read.size < wanted) {

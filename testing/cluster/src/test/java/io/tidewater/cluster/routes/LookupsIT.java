@@ -81,24 +81,31 @@ class LookupsIT {
 
     private static void manyRowsGoToDuckDb(TestCluster cluster, Connection source, Connection mirror)
             throws SQLException {
-        update(mirror, "SET tidewater.java_rows = 2000");
+        update(mirror, "SET tidewater.java_rows = 20000");
         long before = javaAnswers(cluster);
         compare(
-                Stream.of(
-                                "WHERE a = 1 ORDER BY b DESC",
-                                "WHERE a = 2 AND b > 4990",
-                                "WHERE a = 2 ORDER BY b DESC LIMIT 3",
-                                "WHERE a = 3",
-                                "JOIN large other USING (a) WHERE a = 1 AND large.b < 3",
-                                "WHERE a = 1 LIMIT -1",
-                                "WHERE a = 1 OFFSET -1")
-                        .map(rest -> Probe.of("SELECT * FROM large " + rest))
-                        .toList(),
+                ofLarge(
+                        "WHERE a = 1 ORDER BY b DESC",
+                        "WHERE a = 3",
+                        "JOIN large other USING (a) WHERE a = 1 AND large.b < 30"),
                 source,
                 mirror);
-        assertThat(javaAnswers(cluster) - before)
-                .as("all but the join and the errors")
-                .isEqualTo(4);
+        assertThat(javaAnswers(cluster) - before).as("only the first two").isEqualTo(2);
+        compare(
+                ofLarge(
+                        "WHERE a = 2 AND b > 4990",
+                        "WHERE a = 2 ORDER BY b DESC LIMIT 3",
+                        "JOIN large other USING (a) WHERE a = 1 AND large.b < 3",
+                        "WHERE a = 1 LIMIT -1",
+                        "WHERE a = 1 OFFSET -1"),
+                source,
+                mirror);
+    }
+
+    private static List<Probe> ofLarge(String... clauses) {
+        return Stream.of(clauses)
+                .map(rest -> Probe.of("SELECT * FROM large " + rest))
+                .toList();
     }
 
     private static void compare(List<Probe> probes, Connection source, Connection mirror) {
