@@ -138,7 +138,8 @@ final class ArithmeticFunctions {
         });
         table.scalar("#pow(float8, float8) float8").both("pow($0, $1)", new OfDoubles(CMath.binary("pow")));
         for (String name : List.of("exp", "ln", "log10")) {
-            table.scalar("#" + name + "(float8) float8").both(name + "($0)", new OfDouble(CMath.unary(name)));
+            table.scalar("#" + name + "(float8) float8")
+                    .both(name + "($0)", new OfDouble(CMath.unary(name.equals("ln") ? "log" : name)));
         }
         table.scalar("degrees(float8)").as("$1 / (pi() / 180)");
         table.scalar("radians(float8)").as("$1 * (pi() / 180)");

@@ -168,9 +168,8 @@ public final class Casts {
         }
         Expr decimal = Decimals.value(value);
         if (to.kind().isInteger()) {
-            return decimal.type().isFixed()
-                    ? Decimals.narrowly(decimal, each -> Call.of(Core.CONVERT, to, each))
-                    : Call.of(Core.CONVERT, to, functions.call("#numeric_to_int8", decimal));
+            return Call.of(
+                    Core.CONVERT, to, decimal.type().isFixed() ? decimal : functions.call("#numeric_to_int8", decimal));
         }
         if (to.is(Kind.FLOAT8) && decimal.type().isFixed()) {
             boolean small = decimal.type().precision() <= DOUBLE_DIGITS;

@@ -3,7 +3,6 @@ package io.tidewater.dialect.function;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.collation.Leaders;
-import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
@@ -29,8 +28,6 @@ public final class CollatedFunctions {
 
     /** About how many times as long as its text a key can be. */
     private static final long KEY_GROWTH = 12;
-
-    private static final int MAX_REPEATED_SIZE = 12;
 
     private static final String CHOOSE = "Use the COLLATE clause to set the collation explicitly.";
 
@@ -117,20 +114,9 @@ public final class CollatedFunctions {
     }
 
     static Expr lower(Functions functions, Expr text, Collation collation) {
-        if (collation.equals(Collation.BUILT_IN)) {
-            return functions.call("#engine_lower", text);
-        }
-        Expr general = functions.call("#lower", text, named(collation));
-        if (text.isKnownEarly()
-                || !text.isRepeatable()
-                || Call.size(text) > MAX_REPEATED_SIZE
-                || Core.returnsSet(text)
-                || !collation.casesAsciiPlainly()) {
-            return general;
-        }
-        Expr isAscii =
-                Comparison.EQUAL.apply(functions.call("#utf8_length", text), functions.call("#code_points", text));
-        return Core.when(isAscii, functions.call("#engine_lower", text), general);
+        return collation.equals(Collation.BUILT_IN)
+                ? functions.call("#engine_lower", text)
+                : functions.call("#lower", text, named(collation));
     }
 
     /** The arguments of any function. A regular expression's pattern gets to say which collation it is under. */

@@ -1,7 +1,6 @@
 package io.tidewater.dialect.function;
 
 import static io.tidewater.dialect.type.SqlType.MAX_FIXED_DIGITS;
-import static io.tidewater.table.schema.ColumnType.MAX_LONG_DIGITS;
 
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
@@ -12,7 +11,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /**
  * Keeps numerics in the engine's decimals wherever that is exact. A numeric takes one of three forms:
@@ -93,34 +91,11 @@ public final class Decimals {
             return Call.of(Core.CONVERT, type, rounded);
         }
         boolean wider = type.scale() >= value.type().scale() && wholeDigits(type) >= wholeDigits(value.type());
-        if (type.scale() < value.type().scale()) {
-            return narrowly(value, each -> Call.of(Core.CONVERT, type, each));
-        }
+
         return value.type().equals(type) ? value : Call.of(wider ? Core.WIDEN : Core.CONVERT, type, value);
     }
 
-    /**
-     * A step that drops decimals, and so divides. The engine takes half a microsecond to divide a decimal of over 18
-     * digits, so values that fit 18 take the step in that type.
-     */
-    static Expr narrowly(Expr decimal, UnaryOperator<Expr> step) {
-        SqlType type = decimal.type();
-        if (type.precision() <= MAX_LONG_DIGITS
-                || type.scale() == 0
-                || type.scale() >= MAX_LONG_DIGITS
-                || !isCheapToRepeat(decimal)) {
-            return step.apply(decimal);
-        }
-        var limit = new Expr.Constant(
-                BigDecimal.TEN.pow(MAX_LONG_DIGITS - 1 - type.scale()).setScale(type.scale()), type);
-        Expr wide = step.apply(decimal);
-        return Core.when(
-                Comparison.LESS.apply(Call.of(NumericFunctions.ABS, type, decimal), limit),
-                step.apply(Call.of(Core.CONVERT, SqlType.numeric(MAX_LONG_DIGITS, type.scale()), decimal)),
-                wide);
-    }
-
-    static boolean isCheapToRepeat(Expr value) {
+    public static boolean isCheapToRepeat(Expr value) {
         return !value.isKnownEarly()
                 && value.isRepeatable()
                 && !Core.returnsSet(value)

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Every function and operator that a query may use. */
 public final class FunctionTable {
@@ -53,6 +54,10 @@ public final class FunctionTable {
 
     public static List<Overload> overloads(String name) {
         return ALL.overloads.getOrDefault(name, List.of());
+    }
+
+    public static Set<String> names() {
+        return Set.copyOf(ALL.overloads.keySet());
     }
 
     public static List<Export> exports() {

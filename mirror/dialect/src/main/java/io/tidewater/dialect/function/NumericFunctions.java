@@ -189,7 +189,7 @@ final class NumericFunctions {
         }
         SqlType type =
                 Decimals.result(Decimals.wholeDigits(value.type()) + 1, 0).orElseThrow();
-        return Decimals.narrowly(value, each -> Call.of(decimal, type, each));
+        return Call.of(decimal, type, value);
     }
 
     private static Operation exact(String sql, Operation.Body body) {

@@ -22,6 +22,7 @@ public final class Numerics {
     public static final int GROUP = 4;
 
     private static final int KEY_EXPONENT_BIAS = 500_000;
+    private static final int KEY_EXPONENT_DIGITS = 6;
 
     private Numerics() {}
 
@@ -153,9 +154,31 @@ public final class Numerics {
         if (exact.signum() > 0) {
             return "d" + magnitude;
         }
-        var complement = new StringBuilder("b");
-        magnitude.chars().forEach(digit -> complement.append((char) ('9' - digit + '0')));
-        return complement.append('~').toString();
+        return "b" + complement(magnitude) + "~";
+    }
+
+    /** A number that has this {@link #key}. */
+    public static Number ofKey(String key) {
+        return switch (key.charAt(0)) {
+            case 'a' -> Double.NEGATIVE_INFINITY;
+            case 'b' ->
+                ofMagnitude(complement(key.substring(1, key.length() - 1))).negate();
+            case 'c' -> BigDecimal.ZERO;
+            case 'd' -> ofMagnitude(key.substring(1));
+            case 'e' -> Double.POSITIVE_INFINITY;
+            default -> Double.NaN;
+        };
+    }
+
+    private static BigDecimal ofMagnitude(String magnitude) {
+        int exponent = Integer.parseInt(magnitude, 0, KEY_EXPONENT_DIGITS, 10) - KEY_EXPONENT_BIAS;
+        return new BigDecimal("." + magnitude.substring(KEY_EXPONENT_DIGITS)).movePointRight(exponent);
+    }
+
+    private static String complement(String digits) {
+        var complement = new StringBuilder();
+        digits.chars().forEach(digit -> complement.append((char) ('9' - digit + '0')));
+        return complement.toString();
     }
 
     /**
@@ -197,7 +220,9 @@ public final class Numerics {
     }
 
     public static int leadingGroup(BigDecimal value) {
-        return Math.abs(value.scaleByPowerOfTen(-weight(value) * GROUP).intValue());
+        return Math.abs(value.scaleByPowerOfTen(-weight(value) * GROUP)
+                .setScale(0, RoundingMode.DOWN)
+                .intValue());
     }
 
     private static void checkDivisor(Number dividend, Number divisor) {

@@ -167,6 +167,7 @@ public enum TimeField {
             case HOUR -> micros - Math.floorMod(micros, Timestamps.HOUR);
             case DAY -> micros - Math.floorMod(micros, Timestamps.DAY);
             case WEEK -> (Timestamps.day(micros) - daysSinceMonday(micros)) * Timestamps.DAY;
+            case MONTH -> (Timestamps.day(micros) + 1 - DAY.read(micros)) * Timestamps.DAY;
             default -> firstDay(LocalDate.ofEpochDay(Timestamps.day(micros))).toEpochDay() * Timestamps.DAY;
         };
     }
@@ -193,7 +194,6 @@ public enum TimeField {
 
     private LocalDate firstDay(LocalDate date) {
         return switch (this) {
-            case MONTH -> date.withDayOfMonth(1);
             case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
             case YEAR, DECADE -> LocalDate.of(Math.floorDiv(date.getYear(), years()) * years(), 1, 1);
             case CENTURY, MILLENNIUM -> LocalDate.of((Math.ceilDiv(date.getYear(), years()) - 1) * years() + 1, 1, 1);

@@ -1,6 +1,7 @@
 package io.tidewater.executor.expression;
 
 import io.tidewater.base.Work;
+import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -10,6 +11,7 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
+import io.tidewater.dialect.value.Numerics;
 import io.tidewater.executor.kernel.VectorFunction;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
@@ -18,10 +20,13 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** Compiles the expressions of one plan. Each run of that plan gives them all one {@link Evaluation}. */
 public final class ExpressionCompiler {
+    private static final Operation OF_KEY = Operation.of("of_key", null).computedBy(a -> Numerics.ofKey(a.text(0)));
+
     private final Map<Expr, Computation> early = new HashMap<>();
     private int places;
 
@@ -37,6 +42,22 @@ public final class ExpressionCompiler {
     private Computation once(Function<Evaluator, Vector> compute) {
         int place = places++;
         return (_, run) -> run.once(place, compute);
+    }
+
+    /** Vectors compare numerics by their values, which is far cheaper than making a key for each. */
+    private static Call withoutNumericKeys(Call call) {
+        Predicate<Expr> isKey = side -> side instanceof Call key
+                && FunctionTable.nameOf(key.operation()).equals("#numeric_key");
+        List<Expr> sides = call.children();
+        if (sides.size() != 2
+                || sides.stream().noneMatch(isKey)
+                || !sides.stream().allMatch(isKey.or(Expr::isKnownEarly))
+                || Comparison.of(call).isEmpty()) {
+            return call;
+        }
+        return (Call) call.map(side -> side.isKnownEarly()
+                ? Call.of(OF_KEY, SqlType.NUMERIC, side)
+                : side.children().getFirst());
     }
 
     private static Computation constant(Vector value) {
@@ -111,7 +132,7 @@ public final class ExpressionCompiler {
             } else if (call.isCallOf(Core.IN)) {
                 return inList(arguments.getFirst(), arguments.subList(1, arguments.size()));
             }
-            var function = VectorFunction.of(call);
+            var function = VectorFunction.of(withoutNumericKeys(call));
             return new Application(function, of(function.operands()));
         }
 

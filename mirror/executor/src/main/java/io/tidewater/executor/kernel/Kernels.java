@@ -46,11 +46,10 @@ final class Kernels {
             return in -> booleans(Loops.map((LongValues) in.get(0), truth -> truth ^ 1), in);
         } else if (call.isCallOf(Core.IN_ARRAY)) {
             return in -> ListSearch.inArrays(in, call.argument(0).type());
+        } else if (FunctionTable.nameOf(call.operation()).equals("#engine_lower")) {
+            return in -> TextKernels.asciiCase((ByteValues) in.get(0), false);
         }
-        return switch (FunctionTable.nameOf(call.operation())) {
-            case "#engine_lower" -> in -> TextKernels.asciiCase((ByteValues) in.get(0), false);
-            default -> Kernel.NONE;
-        };
+        return Kernel.NONE;
     }
 
     private static Kernel of(PrimitiveBody body, Call call) {

@@ -4,6 +4,8 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.ByteValues;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
@@ -36,6 +38,8 @@ public final class ListSearch {
             return Selections.without(texts.rowsWith(select(texts.entries(), candidates)), texts.nulls());
         } else if (Math.min(values.size(), candidates.size()) > FEW) {
             return hashed(values, candidates);
+        } else if (values.representation() == Representation.INTEGER && candidates.nulls() == null) {
+            return ofIntegers((LongValues) values, (LongValues) candidates);
         }
         int[] rows = new int[values.size()];
         int count = 0;
@@ -44,6 +48,20 @@ public final class ListSearch {
             count += !values.isNull(row) && isAmong(values, row, candidates) ? 1 : 0;
         }
         return Selections.first(rows, count);
+    }
+
+    /** It has no branch that depends on the values. */
+    private static int[] ofIntegers(LongValues values, LongValues candidates) {
+        long[] integers = values.values();
+        long[] found = new long[values.size()];
+        for (int candidate = 0; candidate < candidates.size(); candidate++) {
+            long wanted = candidates.values()[candidate];
+            for (int row = 0; row < found.length; row++) {
+                long difference = integers[row] ^ wanted;
+                found[row] |= ~(difference | -difference) >>> 63;
+            }
+        }
+        return Selections.whereTrue(new LongValues(Representation.BOOLEAN, found.length, found, values.nulls()));
     }
 
     private static boolean isAmong(Vector values, int row, Vector candidates) {

@@ -8,6 +8,7 @@ import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ final class OrderKernels {
     static Kernel.Test test(Comparison comparison) {
         int accepted = (comparison.holds(0) ? 1 : 0) | (comparison.holds(1) ? 2 : 0) | (comparison.holds(-1) ? 4 : 0);
         return in -> {
-            Vector left = in.get(0);
-            Vector right = in.get(1);
+            Vector left = toScaleOf(in.get(1), in.get(0));
+            Vector right = toScaleOf(left, in.get(1));
             if (left instanceof LongValues first
                     && right instanceof LongValues second
                     && first.scale() == second.scale()) {
@@ -37,6 +38,17 @@ final class OrderKernels {
                                     left.compare(row & Operands.mask(left), right, row & Operands.mask(right))),
                     in.size());
         };
+    }
+
+    /** The same values at the other's scale, if that is greater and they fit it. */
+    private static Vector toScaleOf(Vector other, Vector values) {
+        try {
+            return values instanceof LongValues own && other instanceof LongValues finer && finer.scale() > own.scale()
+                    ? DecimalKernels.round(own, finer.scale(), RoundingMode.UNNECESSARY)
+                    : values;
+        } catch (ArithmeticException _) {
+            return values;
+        }
     }
 
     private static long[] ranks(LongValues values) {

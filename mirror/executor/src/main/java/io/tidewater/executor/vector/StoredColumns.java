@@ -49,10 +49,34 @@ public final class StoredColumns {
                 } else {
                     numerics.add(new BigDecimal(new BigInteger(column.get(row)), type.scale()));
                 }
-            } else {
+            } else if (!addShort(column, row, numerics)) {
                 numerics.add(Numerics.parse(column.text(row)));
             }
         }
         return numerics.vector();
+    }
+
+    /** Reads PostgreSQL's text for a finite numeric whose digits surely fit a long. */
+    private static boolean addShort(BytesVector column, int row, DecimalAppender numerics) {
+        byte[] text = column.data();
+        int start = column.start(row);
+        int end = column.end(row);
+        if (end - start > LongValues.MAX_SCALE) {
+            return false;
+        }
+        boolean negative = text[start] == '-';
+        long digits = 0;
+        int scale = 0;
+        for (int at = negative ? start + 1 : start; at < end; at++) {
+            if (text[at] == '.') {
+                scale = end - at - 1;
+            } else if (text[at] >= '0' && text[at] <= '9') {
+                digits = 10 * digits + text[at] - '0';
+            } else {
+                return false;
+            }
+        }
+        numerics.addUnscaled(negative ? -digits : digits, scale);
+        return true;
     }
 }
