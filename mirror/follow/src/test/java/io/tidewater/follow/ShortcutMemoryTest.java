@@ -3,9 +3,6 @@ package io.tidewater.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.apply.indexes.IndexRunWriter;
-import io.tidewater.apply.work.Limits;
-import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Work;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
@@ -17,16 +14,12 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
-import io.tidewater.table.state.Change;
-import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexDefinition;
-import io.tidewater.table.state.TableState;
 import io.tidewater.testkit.SeededEnvironment;
 import io.tidewater.testkit.SmallBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,26 +81,7 @@ class ShortcutMemoryTest {
     }
 
     private void indexKinds() {
-        var definition =
-                new IndexDefinition(written.state().version().next().value(), KIND, List.of(ID, KIND, BODY), true, 0);
-        written.commit(List.of(new Change.IndexDefined(1, definition)));
-        TableState table = written.state().table(1);
-        var objects = new AtomicInteger();
-        var bench = new Workbench(
-                environment, written.store, new Limits(1, 1 << 26, 1 << 20, 1 << 24, 1 << 20, 4, 1 << 26, 1, 4, 512));
-        var writer = new IndexRunWriter(
-                bench,
-                () -> "index/" + objects.incrementAndGet(),
-                new DeleteVectors(environment, written.store, 1 << 20),
-                written.state(),
-                1,
-                definition);
-        written.commit(List.of(new Change.IndexRunAdded(
-                1,
-                definition.id(),
-                writer.write(List.copyOf(table.files().values()), List.of())
-                        .run()
-                        .orElseThrow())));
+        written.index(1, id -> new IndexDefinition(id, KIND, List.of(ID, KIND, BODY), true, 0));
         node.step();
     }
 

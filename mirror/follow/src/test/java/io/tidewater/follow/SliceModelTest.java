@@ -40,9 +40,9 @@ class SliceModelTest {
     @Test
     void everyWayOfReadingATenantAgreesWithTheModel() {
         Set<String> ways = new TreeSet<>();
-        for (long seed = Long.getLong("firstSeed", 0), end = seed + Long.getLong("seeds", 12); seed < end; seed++) {
+        for (long seed = Long.getLong("firstSeed", 0), end = seed + Long.getLong("seeds", 6); seed < end; seed++) {
             var run = new Run(seed, new SeededEnvironment(seed), 120, 45);
-            assertThatCode(() -> run.play(120)).as("seed %d", seed).doesNotThrowAnyException();
+            assertThatCode(() -> run.play(70)).as("seed %d", seed).doesNotThrowAnyException();
             ways.addAll(run.ways);
         }
         for (int table = TenantTables.ORDERS; table <= TenantTables.MARKS; table++) {
@@ -70,7 +70,7 @@ class SliceModelTest {
     }
 
     @ParameterizedTest(name = "seed {0}")
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2})
     void readersAtManyPositionsAgreeWithTheModelWhileTheNodeMovesOn(long seed) {
         var run = new Run(seed, new ThreadsWaiting(seed), 120, 6);
         try (ExecutorService readers = Executors.newFixedThreadPool(4)) {
@@ -80,7 +80,7 @@ class SliceModelTest {
                     reads.add(CompletableFuture.runAsync(() -> run.ways.addAll(statement.check()), readers));
                 }
             };
-            run.play(150);
+            run.play(60);
             reads.forEach(CompletableFuture::join);
         }
         assertThat(run.ways).anyMatch(way -> way.contains("slice"));

@@ -1,5 +1,8 @@
 package io.tidewater.follow;
 
+import io.tidewater.apply.indexes.IndexRunWriter;
+import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.follow.Model.Event;
@@ -29,10 +32,12 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Checkpoint;
+import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.FeedPage;
+import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
@@ -55,6 +60,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** Writes a {@link Model}'s history to a store, as naive stand-ins for capture and apply would, one step at a time. */
@@ -258,6 +264,26 @@ final class WrittenMirror {
                 return new Extent(key, 0, bytes.length);
             }))));
         }
+    }
+
+    /** Defines an index with the id that it is given, and covers the table's files with one run. */
+    void index(int tableId, LongFunction<IndexDefinition> withId) {
+        IndexDefinition index = withId.apply(state.version().next().value());
+        commit(List.of(new Change.IndexDefined(tableId, index)));
+        var writer = new IndexRunWriter(
+                new Workbench(
+                        environment, store, new Limits(1, 1 << 26, 1 << 20, 1 << 24, 1 << 20, 4, 1 << 26, 1, 4, 512)),
+                () -> "index/" + tableId + "/" + ++objects,
+                new DeleteVectors(environment, store, 1 << 20),
+                state,
+                tableId,
+                index);
+        commit(List.of(new Change.IndexRunAdded(
+                tableId,
+                index.id(),
+                writer.write(List.copyOf(state.table(tableId).files().values()), List.of())
+                        .run()
+                        .orElseThrow())));
     }
 
     void commit(List<Change> changes) {

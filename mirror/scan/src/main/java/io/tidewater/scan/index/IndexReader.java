@@ -13,10 +13,8 @@ import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.ByteRange;
-import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
-import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
@@ -27,7 +25,6 @@ import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Labels;
 import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,32 +57,35 @@ public final class IndexReader {
     }
 
     /** A page of one of a run's parts. */
-    public record Page(IndexRun run, DataFile part, DataFile file) {
+    public record Page(IndexRun run, DataFile part, PageBounds bounds) {
         private ByteRange range() {
-            int from = Math.toIntExact(file.offset() - part.offset());
-            return new ByteRange(from, from + file.length());
+            int from = Math.toIntExact(bounds.file().offset() - part.offset());
+            return new ByteRange(from, from + bounds.file().length());
         }
 
-        private Extent extent() {
-            return new Extent(file.object(), file.offset(), file.length());
+        Extent extent() {
+            return new Extent(
+                    part.object(), bounds.file().offset(), bounds.file().length());
         }
     }
 
     /** What is asked of one run: the pages of these parts that may hold such values of the column that they are sorted by. */
     private record Search(IndexRun run, List<DataFile> parts, Predicate.Within condition) {}
 
-    private record Links(DecodedColumn links, DecodedColumn labels) {}
-
     /** Each of its two caches takes at most this share of the memory cache's size. */
     private static final int CACHE_SHARE = 32;
 
-    private static final int BYTES_PER_LISTED_PAGE = 400;
+    private static final int BYTES_PER_LISTED_PAGE = 600;
+    private static final int BYTES_PER_COLUMN = 200;
+    /** A search that reads more pages has them to itself, so they are not kept decoded. */
+    private static final int MOST_SHARED_PAGES = 16;
+
     private static final int PAGES_AHEAD = 64;
 
     private final Storage storage;
     private final Map<Extent, CachedBytes> parts = new ConcurrentHashMap<>();
-    private final Cache<Extent, List<DataFile>> directories;
-    private final Cache<Extent, Links> links;
+    private final Cache<Extent, List<PageBounds>> directories;
+    private final Cache<PageEntries.Name, DecodedColumn> columns;
 
     public IndexReader(Storage storage) {
         this.storage = storage;
@@ -93,12 +93,12 @@ public final class IndexReader {
         directories = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(room)
-                .weigher((Extent _, List<DataFile> pages) -> BYTES_PER_LISTED_PAGE * pages.size())
+                .weigher((Extent _, List<PageBounds> pages) -> BYTES_PER_LISTED_PAGE * pages.size())
                 .build();
-        links = Caffeine.newBuilder()
+        columns = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(room)
-                .weigher((Extent _, Links page) -> (int) (page.links.retainedBytes() + page.labels.retainedBytes()))
+                .weigher((PageEntries.Name _, DecodedColumn column) -> BYTES_PER_COLUMN + (int) column.retainedBytes())
                 .build();
     }
 
@@ -114,23 +114,17 @@ public final class IndexReader {
         var sought = new Predicate.Within(Labels.LINK, parents.codes());
         List<Page> linkPages = pages(
                 runs.stream().map(run -> new Search(run, run.links(), sought)).toList());
-        readAhead(linkPages.stream()
-                .filter(page -> !links.asMap().containsKey(page.extent()))
-                .toList());
         Map<Long, Set<Long>> labelsByRun = new HashMap<>();
-        for (Page page : linkPages) {
-            Links decoded = linksOf(page);
-            Selection selection = Selection.all(page.file.rows());
-            decoded.links.retain(sought.values(), selection);
-            long[] labels = ((LongVector) decoded.labels.take(selection.rows())).values();
+        read(linkPages, Labels.LINK_COLUMNS, true, (run, links) -> {
+            Selection selection = Selection.all(links.rows());
+            sought.retain(links, selection);
+            long[] labels = ((LongVector) links.column(Labels.LABEL).take(selection.rows())).values();
             for (int i = 0; i < labels.length; i++) {
                 if (i == 0 || labels[i] != labels[i - 1]) {
-                    labelsByRun
-                            .computeIfAbsent(page.run.id(), _ -> new HashSet<>())
-                            .add(labels[i]);
+                    labelsByRun.computeIfAbsent(run.id(), _ -> new HashSet<>()).add(labels[i]);
                 }
             }
-        }
+        });
         List<Search> searches = new ArrayList<>();
         for (IndexRun run : runs) {
             Set<Long> labels = labelsByRun.get(run.id());
@@ -160,17 +154,35 @@ public final class IndexReader {
     }
 
     /** Hands over the entries of each page in turn, and fetches ahead of that. */
-    public void read(List<Page> pages, BiConsumer<IndexRun, Predicate.Rows> reader) {
+    public void read(List<Page> pages, List<Column> wanted, BiConsumer<IndexRun, Predicate.Rows> reader) {
+        read(pages, wanted, pages.size() <= MOST_SHARED_PAGES, reader);
+    }
+
+    private void read(
+            List<Page> pages, List<Column> wanted, boolean shared, BiConsumer<IndexRun, Predicate.Rows> reader) {
         for (int i = 0; i < pages.size(); i++) {
-            if (i % (PAGES_AHEAD / 2) == 0) {
-                readAhead(pages.subList(i, Math.min(pages.size(), i + PAGES_AHEAD)));
+            if (i % (PAGES_AHEAD / 2) == 0 && pages.size() > 1) {
+                List<Page> ahead = new ArrayList<>(pages.subList(i, Math.min(pages.size(), i + PAGES_AHEAD)));
+                ahead.removeIf(page -> shared && isDecoded(page, wanted));
+                readAhead(ahead);
             }
             Page page = pages.get(i);
             var _ = decoding(page.part, () -> {
-                entriesOf(page).forEach(entries -> reader.accept(page.run, entries));
+                reader.accept(
+                        page.run,
+                        new PageEntries(page, () -> bytesOf(page), shared ? columns.asMap() : new HashMap<>()));
                 return page;
             });
         }
+    }
+
+    private boolean isDecoded(Page page, List<Column> wanted) {
+        for (Column column : wanted) {
+            if (!columns.asMap().containsKey(new PageEntries.Name(page.extent(), column))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The part's bytes, which stay cached until it is {@linkplain #sweep swept}. */
@@ -198,7 +210,10 @@ public final class IndexReader {
         List<Search> narrowed = new ArrayList<>();
         for (Search search : searches) {
             List<DataFile> matching = new ArrayList<>();
-            addMatching(search.parts, search.condition, matching::add);
+            addMatching(
+                    Lists.transform(search.parts, PageBounds::new),
+                    search.condition,
+                    part -> matching.add(part.file()));
             for (DataFile part : matching) {
                 if (!directories.asMap().containsKey(IndexPages.directoryOf(part))) {
                     bytesOf(part).readAhead(part.indexOffset(), part.indexLength());
@@ -216,9 +231,9 @@ public final class IndexReader {
     }
 
     /** Halves the files, which are in the order of the condition's column, until their bounds decide. */
-    private static void addMatching(List<DataFile> files, Predicate.Within condition, Consumer<DataFile> matching) {
+    private static void addMatching(List<PageBounds> files, Predicate.Within condition, Consumer<PageBounds> matching) {
         if (files.size() == 1) {
-            if (condition.verdict(new PageBounds(files.getFirst())) != Verdict.NONE) {
+            if (condition.verdict(files.getFirst()) != Verdict.NONE) {
                 matching.accept(files.getFirst());
             }
         } else if (!files.isEmpty() && mayMatch(files.getFirst(), files.getLast(), condition)) {
@@ -227,7 +242,7 @@ public final class IndexReader {
         }
     }
 
-    private static boolean mayMatch(DataFile first, DataFile last, Predicate.Within condition) {
+    private static boolean mayMatch(PageBounds first, PageBounds last, Predicate.Within condition) {
         Value min = first.stats(condition.column()).min();
         ColumnStats top = last.stats(condition.column());
         Value max = top.max();
@@ -237,37 +252,25 @@ public final class IndexReader {
                 || condition.values().covers(min, max) != Verdict.NONE;
     }
 
-    private List<DataFile> directoryOf(DataFile part) {
+    private List<PageBounds> directoryOf(DataFile part) {
         Extent extent = IndexPages.directoryOf(part);
-        List<DataFile> pages = directories.getIfPresent(extent);
+        List<PageBounds> pages = directories.getIfPresent(extent);
         if (pages == null) {
-            pages = decoding(
-                    part, () -> IndexPages.pages(part, bytesOf(part).read(part.indexOffset(), part.indexLength())));
+            pages =
+                    decoding(
+                                    part,
+                                    () -> IndexPages.pages(
+                                            part, bytesOf(part).read(part.indexOffset(), part.indexLength())))
+                            .stream()
+                            .map(PageBounds::new)
+                            .toList();
             directories.put(extent, pages);
         }
         return pages;
     }
 
-    private Links linksOf(Page page) {
-        Links decoded = links.getIfPresent(page.extent());
-        if (decoded == null) {
-            RowBlock block =
-                    decoding(page.part, () -> IndexPages.read(page.file, bytesOf(page), 0, Labels.LINK_COLUMNS));
-            decoded = new Links(
-                    DecodedColumn.of(block.column(0), ValueOrder.INTEGERS),
-                    DecodedColumn.of(block.column(1), ValueOrder.INTEGERS));
-            links.put(page.extent(), decoded);
-        }
-        return decoded;
-    }
-
-    private List<PageEntries> entriesOf(Page page) {
-        ByteSource source = ByteSource.of(bytesOf(page), 0);
-        return Lists.transform(FileIndex.read(page.file, source).rowGroups(), group -> new PageEntries(group, source));
-    }
-
     private byte[] bytesOf(Page page) {
-        return bytesOf(page.part).read(page.range().from(), page.file.length());
+        return bytesOf(page.part).read(page.range().from(), page.range().length());
     }
 
     /** Neighbouring pages take one request. */

@@ -4,9 +4,16 @@ import io.tidewater.scan.split.Statistics;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import java.util.List;
 
-/** What a directory says of a page, or a run of a part. Only a few of its columns are bounded. */
-public record PageBounds(DataFile file) implements Statistics {
+/** A page as its directory describes it, or a part as its run does. Only a few of its columns are bounded. */
+public record PageBounds(DataFile file, List<ColumnStats> bounded) implements Statistics {
+    /** A file decodes its statistics each time that it is asked. */
+    PageBounds(DataFile file) {
+        this(file, List.copyOf(file.columns()));
+    }
+
     @Override
     public int rows() {
         return file.rows();
@@ -19,6 +26,13 @@ public record PageBounds(DataFile file) implements Statistics {
 
     @Override
     public ColumnStats stats(Column column) {
-        return file.has(column) ? file.stats(column) : UNBOUNDED;
+        for (ColumnStats stats : bounded) {
+            if (stats.columnId() == column.id()) {
+                boolean widened =
+                        stats.min() instanceof Value.OfLong && !column.type().isLong();
+                return widened ? file.stats(column) : stats;
+            }
+        }
+        return UNBOUNDED;
     }
 }

@@ -1,32 +1,45 @@
 package io.tidewater.scan.index;
 
+import com.google.common.base.Suppliers;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnStats;
-import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
-import java.util.HashMap;
+import io.tidewater.table.state.Extent;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
-/** The entries of a page for one reader. Only the columns that it asks for are decoded. */
+/** The entries of a page for one reader. It reads the page only for a column that is not decoded yet. */
 final class PageEntries implements Predicate.Rows {
-    private final RowGroup group;
-    private final ByteSource bytes;
-    private final Map<Integer, DecodedColumn> decoded = new HashMap<>();
+    /** What a decoded column is cached by. */
+    record Name(Extent page, Column column) {}
 
-    PageEntries(RowGroup group, ByteSource bytes) {
-        this.group = group;
-        this.bytes = bytes;
+    private final IndexReader.Page page;
+    private final Supplier<ParquetReader> file;
+    private final Map<Name, DecodedColumn> decoded;
+
+    /** @param decoded a cache that other readers share, or this one's own */
+    PageEntries(IndexReader.Page page, Supplier<byte[]> bytes, Map<Name, DecodedColumn> decoded) {
+        this.page = page;
+        this.decoded = decoded;
+        file = Suppliers.memoize(() -> ParquetReader.open(page.bounds().file(), ByteSource.of(bytes.get(), 0)));
     }
 
     @Override
     public DecodedColumn column(Column column) {
-        return decoded.computeIfAbsent(
-                column.id(), _ -> DecodedColumn.forOneUse(group.read(bytes, column), ValueOrder.of(column.type())));
+        var name = new Name(page.extent(), column);
+        DecodedColumn values = decoded.get(name);
+        if (values == null) {
+            values = DecodedColumn.of(file.get().readAll(List.of(column)).column(0), ValueOrder.of(column.type()));
+            decoded.put(name, values);
+        }
+        return values;
     }
 
     @Override
@@ -36,7 +49,7 @@ final class PageEntries implements Predicate.Rows {
 
     @Override
     public int rows() {
-        return group.rows();
+        return page.bounds().rows();
     }
 
     @Override
@@ -46,6 +59,6 @@ final class PageEntries implements Predicate.Rows {
 
     @Override
     public ColumnStats stats(Column column) {
-        return group.stats(column);
+        return page.bounds().stats(column);
     }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -155,6 +156,15 @@ public final class ChunkScan implements TableScan {
         return TableScan.valuesOf(
                 column,
                 Lists.transform(shares, share -> share.chunk.column(column).take(share.selected())));
+    }
+
+    /** The different values of a column, without null. For a scan of few rows. */
+    public List<Value> distinctValues(Column column) {
+        return shares.stream()
+                .flatMap(share -> Arrays.stream(share.selected()).mapToObj(share.chunk.column(column)::value))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     @Override

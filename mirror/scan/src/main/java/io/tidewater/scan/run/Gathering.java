@@ -13,7 +13,6 @@ import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.index.IndexReader;
-import io.tidewater.scan.index.PageBounds;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
@@ -35,6 +34,7 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,9 +94,15 @@ public final class Gathering {
         coverage = cache.coverage(parts, index, position);
         List<Part.Pending> pending = new ArrayList<>();
         boolean rewrites = false;
+        long lastBatch = Long.MAX_VALUE;
         for (Part part : parts.pending()) {
-            if (part instanceof Part.Pending step
-                    && step.segment().firstPosition().value() <= position) {
+            var step = (Part.Pending) part;
+            if (step.through() > lastBatch) {
+                break;
+            }
+            if (step.segment().firstPosition().value() > position) {
+                lastBatch = step.through();
+            } else {
                 pending.add(step);
                 rewrites |= step.segment().kind() == Segment.Kind.REWRITES;
             }
@@ -167,7 +173,7 @@ public final class Gathering {
                 definition.isChild()
                         ? reader.pagesOfChildren(coverage.runs(), condition.values())
                         : reader.pages(coverage.runs(), condition));
-        pages.removeIf(page -> filter.verdict(new PageBounds(page.file())) == Verdict.NONE);
+        pages.removeIf(page -> filter.verdict(page.bounds()) == Verdict.NONE);
         if (pages.isEmpty()) {
             return;
         }
@@ -175,13 +181,13 @@ public final class Gathering {
         boolean covering = isCovering();
         Map<Long, RoaringBitmap> pointers = new TreeMap<>();
         long[] found = {0};
-        reader.read(pages, (run, entries) -> {
+        reader.read(pages, covering ? writer.layout().columns() : List.of(condition.column()), (run, entries) -> {
             reading.check();
             int[] rows = liveEntries(run, entries, covering ? filter : condition);
             found[0] += rows.length;
             if (covering) {
                 writer.add(entries, rows, parts.table().batch());
-            } else {
+            } else if (rows.length > 0) {
                 addPointers(run, entries, rows, pointers);
             }
             if (found[0] > limit.rows || writer.bytes() > limit.bytes) {
@@ -200,11 +206,10 @@ public final class Gathering {
         long all = 0;
         int largest = 0;
         for (IndexReader.Page page : pages) {
-            certain += filter.verdict(new PageBounds(page.file())) == Verdict.ALL
-                    ? page.file().rows()
-                    : 0;
-            all += page.file().rows();
-            largest = Math.max(largest, page.file().rows());
+            certain +=
+                    filter.verdict(page.bounds()) == Verdict.ALL ? page.bounds().rows() : 0;
+            all += page.bounds().rows();
+            largest = Math.max(largest, page.bounds().rows());
         }
         // The pages at both ends of a run's matches may hold any number of other values.
         if (certain > limit.rows || all > 2L * coverage.runs().size() * largest + 4 * limit.rows) {
@@ -219,50 +224,53 @@ public final class Gathering {
         if (verdict == Verdict.SOME) {
             test.retain(entries, selection);
         }
-        if (!selection.isEmpty()) {
-            long[] places = numbers(entries, IndexPages.FILE);
-            long[] rows = numbers(entries, IndexPages.ROW);
-            var files = new Part.@Nullable Target[run.fileIds().size()];
-            selection.retainIf(entry -> {
-                int place = (int) places[entry];
-                if (files[place] == null) {
-                    Part.Target file = coverage.covered().get(run.fileIds().get(place));
-                    if (file == null) {
-                        return false;
-                    }
-                    view.readDeletesAhead(file);
-                    files[place] = file;
-                }
-                return true;
-            });
-            var stored = new @Nullable Mask[files.length];
-            selection.retainIf(entry -> {
-                int place = (int) places[entry];
-                Part.Target file = requireNonNull(files[place]);
+        int[] passing = selection.rows();
+        if (passing.length == 0) {
+            return passing;
+        }
+        long[] places = numbers(entries, IndexPages.FILE, passing);
+        long[] rows = numbers(entries, IndexPages.ROW, passing);
+        var files = new Part.@Nullable Target[run.fileIds().size()];
+        for (long place : places) {
+            Part.Target file = files[(int) place] != null
+                    ? null
+                    : coverage.covered().get(run.fileIds().get((int) place));
+            if (file != null) {
+                view.readDeletesAhead(file);
+                files[(int) place] = file;
+            }
+        }
+        var stored = new @Nullable Mask[files.length];
+        int count = 0;
+        for (int i = 0; i < passing.length; i++) {
+            int place = (int) places[i];
+            Part.Target file = files[place];
+            if (file != null) {
                 Mask deleted = stored[place];
                 if (deleted == null) {
                     deleted = view.storedDeletes(file);
                     stored[place] = deleted;
                 }
-                return !deleted.hides((int) rows[entry])
-                        && !file.deletes().recent().hides((int) rows[entry]);
-            });
+                if (!deleted.hides((int) rows[i]) && !file.deletes().recent().hides((int) rows[i])) {
+                    passing[count++] = passing[i];
+                }
+            }
         }
-        return selection.rows();
+        return Arrays.copyOf(passing, count);
     }
 
     private static void addPointers(IndexRun run, Predicate.Rows entries, int[] live, Map<Long, RoaringBitmap> byFile) {
         Work.charge((long) Integer.BYTES * live.length);
-        long[] places = numbers(entries, IndexPages.FILE);
-        long[] rows = numbers(entries, IndexPages.ROW);
-        for (int entry : live) {
-            byFile.computeIfAbsent(run.fileIds().get((int) places[entry]), _ -> new RoaringBitmap())
-                    .add((int) rows[entry]);
+        long[] places = numbers(entries, IndexPages.FILE, live);
+        long[] rows = numbers(entries, IndexPages.ROW, live);
+        for (int i = 0; i < live.length; i++) {
+            byFile.computeIfAbsent(run.fileIds().get((int) places[i]), _ -> new RoaringBitmap())
+                    .add((int) rows[i]);
         }
     }
 
-    private static long[] numbers(Predicate.Rows entries, Column column) {
-        return ((LongVector) entries.column(column).vector()).values();
+    private static long[] numbers(Predicate.Rows entries, Column column, int[] taken) {
+        return ((LongVector) entries.column(column).take(taken)).values();
     }
 
     private List<Split.Slice> groupsOf(Part.Target file, RoaringBitmap rows) {

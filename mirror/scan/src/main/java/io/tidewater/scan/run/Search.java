@@ -53,9 +53,9 @@ final class Search {
         this.key = view.keyTerm(filter.get());
         this.maxRows = maxRows;
         this.cancellation = cancellation;
-        filtered = new Reach(
+        filtered = new Reach(() ->
                 filter.get().conditions().flatMap(Search::needs).distinct().toList());
-        yielded = new Reach(Stream.concat(
+        yielded = new Reach(() -> Stream.concat(
                         output.stream().map(column -> new Need(Need.Kind.VALUES, column.id())), Stream.of(Need.MASKS))
                 .toList());
     }
@@ -128,11 +128,11 @@ final class Search {
 
     /** How far back the scan has had some needs. */
     private static final class Reach {
-        private final List<Need> needs;
+        private final Supplier<List<Need>> needs;
         private int groups;
         private long oldest = Long.MAX_VALUE;
 
-        Reach(List<Need> needs) {
+        Reach(Supplier<List<Need>> needs) {
             this.needs = needs;
         }
 
@@ -142,7 +142,7 @@ final class Search {
             oldest = Math.min(oldest, recency);
             groups++;
             if (groups == BROAD + 1 || (groups > BROAD && (further || Integer.bitCount(groups) == 1))) {
-                usage.note(needs, oldest, groups, groups == BROAD + 1);
+                usage.note(needs.get(), oldest, groups, groups == BROAD + 1);
             }
         }
     }

@@ -71,9 +71,10 @@ final class KeptSlice {
     private volatile boolean small = true;
     private volatile boolean dropped;
     private volatile long allowance = FIRST_ALLOWANCE;
-    // These two count rounds of upkeep. A lost update only shifts when something is dropped.
+    // These guide upkeep. A lost update only shifts when something is dropped.
     private int idleRounds;
     private int roundsSinceOlderRead = 1;
+    private boolean readAgain;
 
     KeptSlice(SearchedColumn searched, Value tenant, @Nullable Parent parent) {
         this.searched = searched;
@@ -153,6 +154,9 @@ final class KeptSlice {
                 && tables.batch() < known.getFirst().batch()) {
             roundsSinceOlderRead = 0;
         }
+        if (!readAgain && !known.isEmpty()) {
+            readAgain = true;
+        }
         Slice found = at(tables.batch(), needed);
         return found != null
                 ? found
@@ -170,7 +174,9 @@ final class KeptSlice {
      * @param mostIdleRounds what no query has read for longer is dropped
      */
     void keepUp(TablesAtBatch tables, long batch, int mostIdleRounds, Reading reading) {
-        if (++idleRounds > mostIdleRounds || !searched.table().isOf(tables)) {
+        // Most lookups of a single row never come again.
+        boolean passing = !readAgain && parent == null && searched.findsSingleRows();
+        if (++idleRounds > (passing ? 1 : mostIdleRounds) || !searched.table().isOf(tables)) {
             drop();
             return;
         }

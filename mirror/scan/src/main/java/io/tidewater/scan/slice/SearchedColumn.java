@@ -111,6 +111,17 @@ final class SearchedColumn {
         return table.rows(parts) / Math.max(distinct, selective ? ASSUMED_VALUES : 1);
     }
 
+    /** Whether it has proved to be about unique. A key does not count, since its slices are made only for values that recur. */
+    boolean findsSingleRows() {
+        return !leadsKey && loads >= LOADS_TO_LEARN_FROM && loadedRows <= loads;
+    }
+
+    /** Whether the table is stored by this column's own values, and not under a parent's tenant. */
+    boolean namesTenants(TableParts parts) {
+        TableIndex index = index(parts, layout.ids());
+        return index != null && !index.definition().isChild();
+    }
+
     void noteLoaded(long rows) {
         if (loads < Integer.MAX_VALUE) {
             loads++;

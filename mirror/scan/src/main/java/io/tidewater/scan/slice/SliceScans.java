@@ -132,18 +132,22 @@ public final class SliceScans {
         addTerms(request.filter(), reference.terms);
 
         for (Filter term : reference.terms) {
-            if (term instanceof Filter.In in
-                    && !in.values().isEmpty()
-                    && in.values().size() <= MOST_TENANTS) {
-                SearchedColumn column = table.by(in.columnId());
-                long rows = column == null ? Long.MAX_VALUE : expectedRows(column, in.values(), parts);
-                if (rows < reference.searchRows) {
-                    reference.search = in;
-                    reference.searchRows = rows;
-                }
+            if (term instanceof Filter.In in) {
+                consider(reference, in);
             }
         }
         return reference;
+    }
+
+    private static void consider(Reference reference, Filter.In search) {
+        SearchedColumn column = search.values().isEmpty() || search.values().size() > MOST_TENANTS
+                ? null
+                : reference.table.by(search.columnId());
+        long rows = column == null ? Long.MAX_VALUE : expectedRows(column, search.values(), reference.parts);
+        if (rows < reference.searchRows) {
+            reference.search = search;
+            reference.searchRows = rows;
+        }
     }
 
     private static void addTerms(Filter filter, List<Filter> terms) {
@@ -277,6 +281,29 @@ public final class SliceScans {
             reference.table.overlay().clear();
         }
         reference.settled = true;
+        ChunkScan scan = reference.scan;
+        if (scan != null && scan.estimatedRows() > 0 && scan.estimatedRows() <= MOST_TENANTS) {
+            passOnTenants(reference, scan);
+        }
+    }
+
+    /** A few rows may name the tenants of another request, as a user's memberships do. Those have slices that all users share. */
+    private void passOnTenants(Reference source, ChunkScan scan) {
+        for (Reference other : references) {
+            if (other == null || other.settled || other.search != null || other.request.topN() != null) {
+                continue;
+            }
+            for (SemiJoin join : other.request.semiJoins()) {
+                SearchedColumn column =
+                        source.equals(references[join.otherScan()]) ? other.table.by(join.columnId()) : null;
+                if (column != null && column.namesTenants(other.parts)) {
+                    Column from = source.parts.table().column(join.otherColumnId());
+                    if (StatementScans.compareAlike(from.type(), column.column().type())) {
+                        consider(other, new Filter.In(join.columnId(), scan.distinctValues(from)));
+                    }
+                }
+            }
+        }
     }
 
     private void readTenants(Reference reference, Filter.In search) {

@@ -100,7 +100,9 @@ public final class Slices {
         long reach =
                 crowded ? 0 : Comparators.min(REACH, retention.dividedBy(2)).toNanos();
         Mark oldest = new Mark(now, 0, 0);
-        while (marks.size() > 1 && now - marks.getFirst().nanos >= reach) {
+        // While there is room, what is not compacted stays, since a scan would meet each of its many segments.
+        long last = crowded ? Long.MAX_VALUE : start.compactedBatch();
+        while (marks.size() > 1 && now - marks.getFirst().nanos >= reach && marks.getFirst().batch <= last) {
             oldest = marks.removeFirst();
         }
         for (TableSlices table : tables.values()) {

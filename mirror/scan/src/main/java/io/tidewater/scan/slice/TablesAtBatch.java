@@ -9,6 +9,9 @@ public interface TablesAtBatch {
 
     Position position();
 
+    /** The last batch whose segments apply has merged. */
+    long compactedBatch();
+
     boolean has(int tableId);
 
     TableParts parts(int tableId);

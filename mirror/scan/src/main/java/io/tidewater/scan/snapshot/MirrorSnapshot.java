@@ -20,6 +20,7 @@ import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.Gap;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
@@ -29,6 +30,7 @@ import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -61,6 +63,9 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     private final Watermark watermark;
     private final Schemas schemas;
     private final Map<Integer, TableParts> tables = new ConcurrentHashMap<>();
+    /** The tables that are known to lack no rows and no columns. */
+    private final Set<Integer> whole = ConcurrentHashMap.newKeySet();
+
     private final Supplier<Map<Integer, TableState>> foreseen = Suppliers.memoize(this::foresee);
 
     /** A table's feed at this position: some steps, and those of the spans that follow them. */
@@ -186,8 +191,13 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     @Override
+    public long compactedBatch() {
+        return version.compacted().batch().value();
+    }
+
+    @Override
     public long plainlyPendingAfter(int tableId) {
-        long after = version.compacted().batch().value();
+        long after = compactedBatch();
         for (Span span : spans) {
             if (span.steps(tableId).stream().anyMatch(Truncation.class::isInstance)) {
                 after = Math.max(after, span.end().batch().value());
@@ -210,8 +220,18 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
                 retained);
     }
 
-    private TableParts readable(ScanRequest request, Cancellation cancellation) {
+    private TableSchema checked(ScanRequest request) {
         TableSchema table = schemas.table(request);
+        if (Gap.of(table).isEmpty()
+                && table.columns().stream()
+                        .allMatch(column -> Refill.since(column).isEmpty())) {
+            whole.add(table.id());
+        }
+        return table;
+    }
+
+    private TableParts readable(ScanRequest request, Cancellation cancellation) {
+        TableSchema table = whole.contains(request.tableId()) ? schemas.table(request.tableId()) : checked(request);
         if (schemas.copying().contains(table.id())) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,

@@ -4,7 +4,6 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.table.schema.Column;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Turns a request into the split that answers it, from the files' statistics alone. */
 public final class SplitPlanner {
@@ -16,7 +15,7 @@ public final class SplitPlanner {
     }
 
     public static Predicate filterOf(TableAt table, ScanRequest request) {
-        return Predicate.All.of(Stream.of(Predicate.of(request.filter(), table::column)));
+        return Predicate.All.of(List.of(Predicate.of(request.filter(), table::column)));
     }
 
     /** @param filter that of the request */

@@ -9,8 +9,8 @@ import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.table.state.DeleteVectors;
 import java.util.List;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -23,7 +23,7 @@ public final class TableCaches {
     private final IndexReader indexReader;
     private final IndexDemand indexDemand;
     private final Slices slices;
-    private final ConcurrentNavigableMap<Integer, TableCache> tables = new ConcurrentSkipListMap<>();
+    private final Map<Integer, TableCache> tables = new ConcurrentHashMap<>();
 
     public TableCaches(Storage storage, DeleteVectors vectors) {
         this.storage = storage;
@@ -66,6 +66,7 @@ public final class TableCaches {
     public List<Integer> inUse(IntPredicate exists) {
         return tables.keySet().stream()
                 .filter(id -> exists.test(id) && of(id).isInUse())
+                .sorted()
                 .toList();
     }
 

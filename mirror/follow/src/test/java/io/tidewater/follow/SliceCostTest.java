@@ -1,0 +1,266 @@
+package io.tidewater.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.tidewater.base.Environment;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanCounts;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.chunk.Chunk;
+import io.tidewater.scan.view.TableCaches;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.SemiJoin;
+import io.tidewater.table.filter.TopN;
+import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.index.IndexRequests;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Ancestor;
+import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.testkit.SeededEnvironment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a tenant's scans cost: which objects they fetch, which rows they meet, and what they keep. */
+class SliceCostTest {
+    private static final int ORDERS = 1;
+    private static final int LINES = 2;
+    private static final int MEMBERS = 3;
+    private static final int ID = 1;
+    /** An order's or a member's tenant, and a line's order. */
+    private static final int OWNER = 2;
+
+    private static final int TIME = 3;
+    private static final List<Integer> COLUMNS = List.of(ID, OWNER, TIME);
+    private static final List<Ancestor> UNDER_ORDERS = List.of(new Ancestor(ORDERS, ID, OWNER));
+    private static final int ROWS = 60_000;
+    /** It has a third of all orders. Each of the others has 200. */
+    private static final long LARGE = 0;
+
+    private static final long SMALL = 7;
+
+    private final SeededEnvironment environment = new SeededEnvironment(1);
+    private final WrittenMirror written = new WrittenMirror(environment);
+    private final Queue<String> fetched = new ConcurrentLinkedQueue<>();
+    private volatile Consumer<String> onFetch = _ -> {};
+
+    private final ObjectStore watched = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+        if (method.getName().equals("get") && arguments.length == 3) {
+            fetched.add((String) arguments[0]);
+            onFetch.accept((String) arguments[0]);
+        }
+        return method.invoke(written.store, arguments);
+    });
+
+    @BeforeEach
+    void fill() {
+        for (int table = ORDERS; table <= MEMBERS; table++) {
+            written.define(new TableSchema(
+                    table,
+                    1,
+                    "public",
+                    "t" + table,
+                    List.of(
+                            new Column(ID, "id", ColumnType.of(ColumnType.Kind.BIGINT), false),
+                            new Column(OWNER, "owner", ColumnType.of(ColumnType.Kind.BIGINT), false),
+                            new Column(TIME, "time", ColumnType.of(ColumnType.Kind.TIMESTAMPTZ), false)),
+                    List.of(ID)));
+        }
+        written.begin();
+        for (long id = 0; id < ROWS; id++) {
+            put(ORDERS, "insert", id, id % 3 == 0 ? LARGE : id % 300);
+            put(LINES, "insert", id, id);
+        }
+        put(MEMBERS, "insert", 1, SMALL);
+        written.publish(0);
+        written.compact();
+        written.apply();
+    }
+
+    @Test
+    void aLoadedTenantFollowsWritesAndOutlastsCompactionWithoutReadingTheTableAgain() {
+        MirrorFollower node = indexedNode(environment, 1 << 28);
+        assertThat(rows(node, ordersOf(SMALL), lines())).containsExactly(200L, 200L);
+
+        for (long id = ROWS; id < ROWS + 12; id++) {
+            written.begin();
+            put(LINES, "insert", id, SMALL);
+            written.publish(0);
+            environment.sleep(Duration.ofSeconds(6));
+            node.step();
+            written.compact();
+            written.apply();
+        }
+        written.state().tables().values().forEach(written::rewrite);
+        node.step();
+        written.state().tables().values().stream()
+                .flatMap(table -> table.files().values().stream())
+                .forEach(file -> written.store.delete(file.file().object()));
+        fetched.clear();
+
+        assertThat(scans(node, ordersOf(SMALL), lines()))
+                .allMatch(scan -> scan.counts().index().orElseThrow().startsWith("covering index on owner"))
+                .map(Scan::estimatedRows)
+                .containsExactly(200L, 212L);
+        assertThat(fetched).isEmpty();
+    }
+
+    @Test
+    void aColdTenantsPagesOfParentAndChildAreRequestedTogether() {
+        MirrorFollower node = indexedNode(Environment.SYSTEM, 1 << 28);
+        var childRequested = new CompletableFuture<Boolean>();
+        onFetch = key -> {
+            if (key.startsWith("index/" + LINES)) {
+                childRequested.complete(true);
+            } else if (key.startsWith("index/" + ORDERS)) {
+                childRequested.completeOnTimeout(false, 2, TimeUnit.MINUTES).join();
+            }
+        };
+
+        assertThat(rows(node, ordersOf(SMALL), lines())).containsExactly(200L, 200L);
+        assertThat(childRequested).isCompletedWithValue(true);
+        assertThat(fetched).allMatch(key -> key.startsWith("index/"));
+    }
+
+    @Test
+    void aLargeTenantIsKeptOnceItRecursAndItsWindowsSkipRows() {
+        MirrorFollower node = indexedNode(environment, 1 << 28);
+        ScanRequest lately = ScanRequest.of(
+                ORDERS,
+                COLUMNS,
+                Filter.and(ordersOf(LARGE).filter(), Filter.above(TIME, new Value.OfLong(ROWS - 300), true)));
+
+        assertThat(scans(node, lately).getFirst().counts().index().orElseThrow())
+                .doesNotContain("slice");
+        assertThat(rows(node, lately, lines())).containsExactly(100L, 100L);
+        List<Scan> kept = scans(node, lately, lines());
+
+        assertThat(kept).allMatch(scan -> scan.counts().index().orElseThrow().endsWith("kept as a slice"));
+        assertThat(kept).map(Scan::estimatedRows).containsExactly(100L, 100L);
+        ScanCounts counts = kept.getFirst().counts();
+        assertThat(counts.rows() - counts.rowsSkipped()).isLessThanOrEqualTo(Chunk.MAX_ROWS);
+        var newest = new ScanRequest(
+                ORDERS, false, COLUMNS, ordersOf(LARGE).filter(), new TopN(TIME, true, true, 5), List.of());
+        assertThat(rows(node, newest, lines())).containsExactly(5L, 5L);
+    }
+
+    @Test
+    void aTenantThatAJoinNamesSharesItsSlice() {
+        MirrorFollower node = indexedNode(environment, 1 << 28);
+        ScanRequest member = ScanRequest.of(MEMBERS, COLUMNS, Filter.equal(ID, new Value.OfLong(1)));
+        var orders = new ScanRequest(ORDERS, false, COLUMNS, Filter.TRUE, null, List.of(new SemiJoin(OWNER, 0, OWNER)));
+        for (int again = 0; again < 2; again++) {
+            assertThat(rows(node, member, ordersOf(SMALL))).containsExactly(1L, 200L);
+        }
+        long loads = caches(node).storage().memory().loads();
+
+        assertThat(rows(node, member, orders)).containsExactly(1L, 200L);
+        assertThat(caches(node).storage().memory().loads()).isEqualTo(loads);
+    }
+
+    @Test
+    void overlaysStayWithinTheirShareOfTheCacheAndGoWhenIdle() {
+        int cacheBytes = 3 << 20;
+        MirrorFollower node = indexedNode(environment, cacheBytes);
+        assertThat(rows(node, ordersOf(SMALL))).containsExactly(200L);
+
+        long next = ROWS;
+        long expected = 200;
+        for (int size : List.of(5000, 5000, 5000, 5000, 5000, 5000, 40_000, 10)) {
+            written.begin();
+            for (int i = 0; i < size; i++) {
+                put(ORDERS, "insert", next++, i == 0 ? SMALL : next);
+            }
+            written.publish(0);
+            node.step();
+
+            assertThat(rows(node, ordersOf(SMALL))).containsExactly(++expected);
+            assertThat(caches(node).slices().overlayBytes()).isBetween(1L, cacheBytes / 3L);
+        }
+        for (int seconds = 0; seconds < 660; seconds += 5) {
+            environment.sleep(Duration.ofSeconds(5));
+            node.step();
+        }
+        assertThat(caches(node).slices().overlayBytes()).isZero();
+    }
+
+    @Test
+    void recurringSearchesAskForRunsWithTheirOrderAndAncestors() {
+        MirrorFollower node = node(environment, 1 << 28);
+        for (long tenant = 1; tenant < 60; tenant++) {
+            Filter window = Filter.and(ordersOf(tenant).filter(), Filter.above(TIME, new Value.OfLong(0), true));
+            assertThat(scans(node, ScanRequest.of(ORDERS, List.of(ID), window), lines()))
+                    .hasSize(2);
+        }
+        node.step();
+
+        assertThat(written.store.keys().stream()
+                        .filter(key -> key.startsWith(IndexRequests.PREFIX))
+                        .map(key -> IndexRequest.decode(written.store.get(key).orElseThrow())))
+                .containsExactlyInAnyOrder(
+                        IndexRequest.want(ORDERS, OWNER, COLUMNS).orderedBy(TIME),
+                        IndexRequest.want(LINES, OWNER, COLUMNS).under(UNDER_ORDERS));
+    }
+
+    private void put(int table, String operation, long id, long owner) {
+        written.change(
+                table,
+                operation,
+                Map.of(ID, new Value.OfLong(id), OWNER, new Value.OfLong(owner), TIME, new Value.OfLong(id)));
+    }
+
+    private MirrorFollower indexedNode(Environment nodeEnvironment, long cacheBytes) {
+        written.index(
+                ORDERS,
+                id -> new IndexDefinition(
+                        id, OWNER, List.of(), OptionalInt.of(TIME), COLUMNS, IndexDefinition.Origin.QUERIES, 0));
+        written.index(
+                LINES,
+                id -> new IndexDefinition(
+                        id, OWNER, UNDER_ORDERS, OptionalInt.empty(), COLUMNS, IndexDefinition.Origin.QUERIES, 0));
+        return node(nodeEnvironment, cacheBytes);
+    }
+
+    private MirrorFollower node(Environment nodeEnvironment, long cacheBytes) {
+        var node = new MirrorFollower(
+                nodeEnvironment, watched, written.id, FollowerOptions.inMemory(cacheBytes, Duration.ofDays(1)));
+        node.step();
+        return node;
+    }
+
+    private static TableCaches caches(MirrorFollower node) {
+        return node.splitRunner().orElseThrow().caches();
+    }
+
+    private static ScanRequest ordersOf(long tenant) {
+        return ScanRequest.of(ORDERS, COLUMNS, Filter.equal(OWNER, new Value.OfLong(tenant)));
+    }
+
+    private static ScanRequest lines() {
+        return new ScanRequest(LINES, false, COLUMNS, Filter.TRUE, null, List.of(new SemiJoin(OWNER, 0, ID)));
+    }
+
+    private static List<Scan> scans(MirrorFollower node, ScanRequest... requests) {
+        return node.latest(Database.LIVE).orElseThrow().scan(List.of(requests), Cancellation.NONE);
+    }
+
+    private static List<Long> rows(MirrorFollower node, ScanRequest... requests) {
+        return scans(node, requests).stream()
+                .map(scan -> (long) Scans.rows(scan).size())
+                .toList();
+    }
+}
