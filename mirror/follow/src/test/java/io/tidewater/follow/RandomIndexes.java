@@ -14,9 +14,11 @@ import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -26,6 +28,7 @@ final class RandomIndexes {
     private final WrittenMirror mirror;
     private final Workbench bench;
     private final DeleteVectors vectors;
+    private final Set<String> damaged = new HashSet<>();
     private int objects;
 
     /** Pages, parts and the memory for sorting are small next to a file of about so many rows. */
@@ -82,17 +85,23 @@ final class RandomIndexes {
         }
     }
 
+    private void damage(String object) {
+        damaged.add(object);
+        mirror.store.damage(object, random.nextInt(mirror.store.get(object).orElseThrow().length));
+    }
+
     private void change(TableState table, TableIndex index) {
         var writer = new IndexRunWriter(
                 bench, () -> "index/" + ++objects, vectors, mirror.state(), table.id(), index.definition());
         List<IndexRun> whole = index.runs().values().stream()
                 .filter(run -> run.objects()
-                        .allMatch(object -> mirror.store.get(object).isPresent()))
+                        .allMatch(object -> mirror.store.get(object).isPresent() && !damaged.contains(object)))
                 .toList();
         List<Change> changes = new ArrayList<>();
         switch (random.nextInt(40)) {
             case 0 -> changes.add(new Change.IndexDropped(table.id(), index.id()));
             case 1 -> whole.stream().flatMap(IndexRun::objects).limit(1).forEach(mirror.store::delete);
+            case 7 -> whole.stream().flatMap(IndexRun::objects).limit(1).forEach(this::damage);
             case 2, 3, 4, 5, 6 -> {
                 List<Long> files = whole.stream()
                         .flatMap(run -> run.fileIds().stream())

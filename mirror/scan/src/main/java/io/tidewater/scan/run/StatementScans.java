@@ -7,6 +7,7 @@ import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.SemiJoin;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import java.util.ArrayList;
@@ -95,15 +96,21 @@ public final class StatementScans {
                     .source;
             List<Reduction> useful = new ArrayList<>();
             open.removeIf(reduction -> reduction.source == source && useful.add(reduction));
-            long estimate = scans.get(source).estimatedRows();
-            if (scans.get(source) instanceof SplitScan unfound
-                    && estimate <= (long) MAX_JOIN_VALUES * ESTIMATE_SLACK
-                    && useful.stream()
-                            .anyMatch(reduction -> scans.get(reduction.target).estimatedRows() > 2 * estimate)) {
+            if (scans.get(source) instanceof SplitScan unfound && isWorthFinding(unfound, useful)) {
                 scans.set(source, unfound.findAtMost(MAX_JOIN_VALUES));
             }
             useful.forEach(this::narrow);
         }
+    }
+
+    /** A side of one row group's size is found whatever the estimates say, since they are poorest there. */
+    private boolean isWorthFinding(SplitScan source, List<Reduction> reductions) {
+        long estimate = source.estimatedRows();
+        return source.split().rows() <= ParquetWriter.ROW_GROUP_ROWS
+                || (estimate <= (long) MAX_JOIN_VALUES * ESTIMATE_SLACK
+                        && reductions.stream()
+                                .anyMatch(
+                                        reduction -> scans.get(reduction.target).estimatedRows() > 2 * estimate));
     }
 
     private static boolean mayShrink(TableScan scan) {

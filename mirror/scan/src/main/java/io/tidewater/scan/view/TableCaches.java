@@ -55,7 +55,8 @@ public final class TableCaches {
     }
 
     public TableCache of(int tableId) {
-        return tables.computeIfAbsent(tableId, _ -> new TableCache(storage, vectors));
+        TableCache known = tables.get(tableId);
+        return known != null ? known : tables.computeIfAbsent(tableId, _ -> new TableCache(storage, vectors));
     }
 
     public TableView view(TableAt table) {
