@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
-import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.column.Verdict;
@@ -72,11 +71,11 @@ public final class IndexReader {
     /** What is asked of one run: the pages of these parts that may hold such values of the column that they are sorted by. */
     private record Search(IndexRun run, List<DataFile> parts, Predicate.Within condition) {}
 
-    /** Each of its two caches takes at most this share of the memory cache's size. */
+    /** Directories take at most this share of the memory cache's size. */
     private static final int CACHE_SHARE = 32;
 
     private static final int BYTES_PER_LISTED_PAGE = 600;
-    private static final int BYTES_PER_COLUMN = 200;
+
     /** A search that reads more pages has them to itself, so they are not kept decoded. */
     private static final int MOST_SHARED_PAGES = 16;
 
@@ -85,7 +84,7 @@ public final class IndexReader {
     private final Storage storage;
     private final Map<Extent, CachedBytes> parts = new ConcurrentHashMap<>();
     private final Cache<Extent, List<PageBounds>> directories;
-    private final Cache<PageEntries.Name, DecodedColumn> columns;
+    private final DecodedPages decoded;
 
     public IndexReader(Storage storage) {
         this.storage = storage;
@@ -95,11 +94,7 @@ public final class IndexReader {
                 .maximumWeight(room)
                 .weigher((Extent _, List<PageBounds> pages) -> BYTES_PER_LISTED_PAGE * pages.size())
                 .build();
-        columns = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(room)
-                .weigher((PageEntries.Name _, DecodedColumn column) -> BYTES_PER_COLUMN + (int) column.retainedBytes())
-                .build();
+        decoded = new DecodedPages(storage.memory());
     }
 
     /** The pages that may hold entries whose value of the index's column passes the condition. */
@@ -168,9 +163,7 @@ public final class IndexReader {
             }
             Page page = pages.get(i);
             var _ = decoding(page.part, () -> {
-                reader.accept(
-                        page.run,
-                        new PageEntries(page, () -> bytesOf(page), shared ? columns.asMap() : new HashMap<>()));
+                reader.accept(page.run, new PageEntries(page, () -> bytesOf(page), shared ? decoded : null));
                 return page;
             });
         }
@@ -178,7 +171,7 @@ public final class IndexReader {
 
     private boolean isDecoded(Page page, List<Column> wanted) {
         for (Column column : wanted) {
-            if (!columns.asMap().containsKey(new PageEntries.Name(page.extent(), column))) {
+            if (decoded.get(page.extent(), column) == null) {
                 return false;
             }
         }
@@ -196,6 +189,9 @@ public final class IndexReader {
             Set<Extent> kept = current.flatMap(IndexRun::stored)
                     .map(IndexPages::directoryOf)
                     .collect(Collectors.toSet());
+            if (!kept.containsAll(parts.keySet())) {
+                decoded.retain(kept.stream().map(Extent::object).collect(Collectors.toSet()));
+            }
             parts.forEach((directory, bytes) -> {
                 if (!kept.contains(directory)) {
                     parts.remove(directory);

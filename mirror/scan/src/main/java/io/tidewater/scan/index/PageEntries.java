@@ -10,34 +10,41 @@ import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.table.state.Extent;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of a page for one reader. It reads the page only for a column that is not decoded yet. */
 final class PageEntries implements Predicate.Rows {
-    /** What a decoded column is cached by. */
-    record Name(Extent page, Column column) {}
-
     private final IndexReader.Page page;
     private final Supplier<ParquetReader> file;
-    private final Map<Name, DecodedColumn> decoded;
+    private final @Nullable DecodedPages shared;
+    private final Map<Integer, DecodedColumn> own = new HashMap<>();
 
-    /** @param decoded a cache that other readers share, or this one's own */
-    PageEntries(IndexReader.Page page, Supplier<byte[]> bytes, Map<Name, DecodedColumn> decoded) {
+    /** @param shared absent if no other reader is likely to need the page */
+    PageEntries(IndexReader.Page page, Supplier<byte[]> bytes, @Nullable DecodedPages shared) {
         this.page = page;
-        this.decoded = decoded;
+        this.shared = shared;
         file = Suppliers.memoize(() -> ParquetReader.open(page.bounds().file(), ByteSource.of(bytes.get(), 0)));
     }
 
     @Override
     public DecodedColumn column(Column column) {
-        var name = new Name(page.extent(), column);
-        DecodedColumn values = decoded.get(name);
+        return own.computeIfAbsent(column.id(), _ -> decoded(column));
+    }
+
+    private DecodedColumn decoded(Column column) {
+        DecodedColumn values = shared == null ? null : shared.get(page.extent(), column);
         if (values == null) {
-            values = DecodedColumn.of(file.get().readAll(List.of(column)).column(0), ValueOrder.of(column.type()));
-            decoded.put(name, values);
+            ColumnVector vector = file.get().readAll(List.of(column)).column(0);
+            if (shared == null) {
+                return DecodedColumn.forOneUse(vector, ValueOrder.of(column.type()));
+            }
+            values = DecodedColumn.of(vector, ValueOrder.of(column.type()));
+            shared.put(page.extent(), column, values);
         }
         return values;
     }
