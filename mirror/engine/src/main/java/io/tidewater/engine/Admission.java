@@ -62,7 +62,7 @@ final class Admission implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the engine closes.
     void refuseOverload(Duration longestWait, LongSupplier processorNanos) {
         List<Overload> watches = Stream.of(largeGate, quickGate, lookupGate)
-                .map(gate -> new Overload(gate, longestWait))
+                .map(gate -> new Overload(gate, longestWait, CORES))
                 .toList();
         var last = new AtomicLong(processorNanos.getAsLong());
         watchdog.scheduleWithFixedDelay(

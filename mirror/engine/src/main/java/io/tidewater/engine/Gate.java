@@ -8,8 +8,12 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +26,24 @@ import org.jspecify.annotations.Nullable;
  * <p>Unlike with a semaphore's timed waits, a thread keeps its place in the queue while it checks for cancellation.
  */
 final class Gate {
-    private static final long FIRST_CHECK_NANOS = 100_000_000;
-
     /** Thousands may wait, and each check is a wake-up. */
-    private static final long LAST_CHECK_NANOS = 500_000_000;
+    private static final long CHECK_NANOS_PER_WAITER = 1_000_000;
+
+    private static final long SHORTEST_CHECK_NANOS = 100_000_000;
+    private static final long LONGEST_CHECK_NANOS = 2_000_000_000;
 
     private static final Comparator<Waiter> ORDER =
             Comparator.<Waiter>comparingInt(waiter -> waiter.rank).thenComparingLong(waiter -> waiter.ticket);
 
     private enum State {
+        ARRIVING,
         WAITING,
         ADMITTED,
-        REFUSED
+        REFUSED;
+
+        boolean isFinal() {
+            return this == ADMITTED || this == REFUSED;
+        }
     }
 
     private static final class Waiter {
@@ -44,7 +54,8 @@ final class Gate {
         /** The time on the gate's clock from which its wait counts. */
         final long sinceNanos;
 
-        volatile State state = State.WAITING;
+        volatile State state = State.ARRIVING;
+        volatile long checkNanos = SHORTEST_CHECK_NANOS;
 
         Waiter(Tenant tenant, int rank, long ticket, long sinceNanos) {
             this.tenant = tenant;
@@ -84,6 +95,9 @@ final class Gate {
     }
 
     private final int places;
+    private final Queue<Waiter> arrivals = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean receiving = new AtomicBoolean();
+    private final AtomicLong tickets = new AtomicLong();
 
     /** Of the users who hold a place or wait for one. */
     private final Map<String, Share> shares = new HashMap<>();
@@ -93,8 +107,7 @@ final class Gate {
 
     private int held;
     private int waiting;
-    private long tickets;
-    private long clockNanos;
+    private volatile long clockNanos;
 
     Gate(int places) {
         this.places = places;
@@ -109,14 +122,33 @@ final class Gate {
      * @throws io.tidewater.pgsql.PgException 53000 if it is
      */
     void enter(Tenant tenant, int rank, long graceNanos, Cancellation cancellation) {
-        Waiter waiter;
-        synchronized (this) {
-            if (enterIfFree(tenant)) {
-                return;
+        var waiter = new Waiter(tenant, rank, tickets.incrementAndGet(), clockNanos + graceNanos);
+        arrivals.add(waiter);
+        // One thread takes the lock for all who arrive. A crowd at the lock would hold up those who leave, in no fair
+        // order.
+        while (!arrivals.isEmpty() && receiving.compareAndSet(false, true)) {
+            List<Waiter> admitted;
+            try {
+                admitted = receive();
+            } finally {
+                receiving.set(false);
             }
-            waiter = queue(tenant, rank, ++tickets, graceNanos);
+            wake(admitted);
         }
         await(waiter, cancellation);
+    }
+
+    private synchronized List<Waiter> receive() {
+        List<Waiter> admitted = new ArrayList<>();
+        for (Waiter waiter; (waiter = arrivals.poll()) != null; ) {
+            if (enterIfFree(waiter.tenant)) {
+                waiter.state = State.ADMITTED;
+                admitted.add(waiter);
+            } else {
+                queue(waiter);
+            }
+        }
+        return admitted;
     }
 
     /** Offers the caller's place to those who wait, and queues ahead of its own rank. If it throws, the caller has no place. */
@@ -127,29 +159,29 @@ final class Gate {
             if (waiting == 0 && held <= places) {
                 return;
             }
-            waiter = queue(tenant, rank, Long.MIN_VALUE + ++tickets, graceNanos);
+            waiter = new Waiter(tenant, rank, Long.MIN_VALUE + tickets.incrementAndGet(), clockNanos + graceNanos);
+            queue(waiter);
             admitted = release(tenant);
         }
         wake(admitted);
         await(waiter, cancellation);
     }
 
-    private Waiter queue(Tenant tenant, int rank, long ticket, long graceNanos) {
-        var waiter = new Waiter(tenant, rank, ticket, clockNanos + graceNanos);
+    private void queue(Waiter waiter) {
+        Tenant tenant = waiter.tenant;
+        waiter.state = State.WAITING;
         part(tenant).waiting.add(waiter);
         share(tenant).turns.add(part(tenant));
         turns.add(share(tenant));
         waiting++;
-        return waiter;
+        waiter.checkNanos = Math.clamp(waiting * CHECK_NANOS_PER_WAITER, SHORTEST_CHECK_NANOS, LONGEST_CHECK_NANOS);
     }
 
     private void await(Waiter waiter, Cancellation cancellation) {
         try {
-            for (long pause = FIRST_CHECK_NANOS;
-                    waiter.state == State.WAITING;
-                    pause = Math.min(2 * pause, LAST_CHECK_NANOS)) {
+            while (!waiter.state.isFinal()) {
                 cancellation.check();
-                LockSupport.parkNanos(pause);
+                LockSupport.parkNanos(waiter.checkNanos);
             }
         } catch (RuntimeException e) {
             giveUp(waiter);
@@ -169,12 +201,14 @@ final class Gate {
                 .orElse(0);
     }
 
-    /** Fails all who have waited for longer, and returns how many they are. */
-    int refuseAfter(long nanos) {
+    /** Fails up to so many of those who have waited for longer, the longest first. Returns how many they are. */
+    int refuseAfter(long nanos, long most) {
         List<Waiter> refused;
         synchronized (this) {
             refused = waiters()
                     .filter(waiter -> clockNanos - waiter.sinceNanos > nanos)
+                    .sorted(Comparator.comparingLong(waiter -> waiter.sinceNanos))
+                    .limit(most)
                     .toList();
             for (Waiter waiter : refused) {
                 remove(waiter);
@@ -270,6 +304,7 @@ final class Gate {
 
     private synchronized void giveUp(Waiter waiter) {
         switch (waiter.state) {
+            case ARRIVING -> arrivals.remove(waiter);
             case ADMITTED -> leave(waiter.tenant);
             case WAITING -> remove(waiter);
             case REFUSED -> {}

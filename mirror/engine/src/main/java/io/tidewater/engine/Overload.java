@@ -16,15 +16,20 @@ import java.time.Duration;
 final class Overload {
     private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A refusal costs as much as a small query. If clients try again at once, unlimited refusals would take all cores. */
+    private static final long NANOS_PER_REFUSAL = Duration.ofMillis(3).toNanos();
+
     private final Gate gate;
     private final long limitNanos;
+    private final int cores;
     private boolean overloaded;
     /** For how long the signs have been those of the other state. */
     private long doubtNanos;
 
     private int lengthAtDoubt;
 
-    Overload(Gate gate, Duration limit) {
+    Overload(Gate gate, Duration limit, int cores) {
+        this.cores = cores;
         this.gate = gate;
         limitNanos = limit.toNanos();
     }
@@ -40,6 +45,6 @@ final class Overload {
             doubtNanos = 0;
             overloaded = tooLong && gate.queueLength() >= lengthAtDoubt * 0.9;
         }
-        return overloaded ? gate.refuseAfter(limitNanos) : 0;
+        return overloaded ? gate.refuseAfter(limitNanos, Math.ceilDiv(nanos * cores, NANOS_PER_REFUSAL)) : 0;
     }
 }

@@ -23,7 +23,7 @@ class OverloadTest {
     private static final Tenant TENANT = new Tenant("pool", Map.of("app.tenant", "1"));
 
     private final Gate gate = new Gate(1);
-    private final Overload overload = new Overload(gate, Duration.ofMillis(500));
+    private final Overload overload = new Overload(gate, Duration.ofMillis(500), 1);
     private final BlockingQueue<String> outcomes = new LinkedBlockingQueue<>();
 
     @BeforeEach
@@ -33,7 +33,7 @@ class OverloadTest {
 
     @AfterEach
     void endTheWaits() {
-        var _ = gate.refuseAfter(Long.MIN_VALUE);
+        var _ = gate.refuseAfter(Long.MIN_VALUE, Long.MAX_VALUE);
     }
 
     @Test
@@ -83,6 +83,14 @@ class OverloadTest {
         queue("half done", 5, Duration.ofSeconds(1).toNanos());
         assertThat(refusedWithin(1400)).isZero();
         assertThat(serve(1)).containsExactly("half done");
+    }
+
+    @Test
+    void refusalsTakeOnlyASmallShareOfTheTime() throws InterruptedException {
+        becomeOverloaded();
+        IntStream.range(0, 50).forEach(_ -> queue("crowd", 0, 0));
+        assertThat(refusedWithin(600)).isEqualTo(34);
+        assertThat(refusedWithin(100)).isEqualTo(16);
     }
 
     @Test

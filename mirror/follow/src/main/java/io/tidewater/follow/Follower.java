@@ -26,11 +26,11 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +59,8 @@ final class Follower {
     /** @param keepDiskCache see {@link Storage#beginHistory} */
     private record Loaded(Timeline timeline, Preparation preparation, Runnable keepDiskCache) {}
 
+    private record Relay(Timeline timeline, Database database, long slot) {}
+
     private final Environment environment;
     private final ObjectStore store;
     private final UUID mirror;
@@ -66,7 +68,8 @@ final class Follower {
     private final FollowerOptions options;
     private final Storage storage;
 
-    private final Map<Database, MirrorSnapshot> confirmed = new EnumMap<>(Database.class);
+    private final Map<Database, MirrorSnapshot> confirmed = new ConcurrentHashMap<>();
+    private final SharedWaits<Relay> relays;
     private final List<Tail> tails =
             Stream.of(Database.values()).map(_ -> new Tail()).toList();
     private volatile @Nullable Loaded loaded;
@@ -89,6 +92,7 @@ final class Follower {
             FollowerOptions options,
             boolean servesOldVersions) {
         this.environment = environment;
+        relays = new SharedWaits<>(environment);
         this.store = store;
         this.mirror = mirror;
         retention = options.retention();
@@ -203,7 +207,13 @@ final class Follower {
 
     /** Follows the log through that slot, by peers' entries if it can. Returns false if the timeline is lost. */
     boolean reach(Timeline timeline, Database database, long slot, Patience patience) {
-        if (!reachByRelay(timeline, database, slot)
+        if (timeline.served(database).slot() < slot) {
+            // A crowd of reads at the lock would keep the store's answers out.
+            relays.await(new Relay(timeline, database, slot), patience.cancellation(), () -> {
+                var _ = reachByRelay(timeline, database, slot);
+            });
+        }
+        if (timeline.served(database).slot() < slot
                 && check(timeline, database, patience).isPresent()
                 && timeline.served(database).slot() < slot) {
             throw new NoAnswerException(
@@ -236,11 +246,11 @@ final class Follower {
     }
 
     /** The newest snapshot that is known to be genuine. It outlives its timeline. */
-    synchronized Optional<MirrorSnapshot> confirmed(Database database) {
+    Optional<MirrorSnapshot> confirmed(Database database) {
         return Optional.ofNullable(confirmed.get(database));
     }
 
-    synchronized void noteConfirmed(Database database, MirrorSnapshot snapshot) {
+    void noteConfirmed(Database database, MirrorSnapshot snapshot) {
         confirmed.merge(database, snapshot, (old, now) -> AGE.compare(now, old) >= 0 ? now : old);
     }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the literals have differed among the statements of one {@linkplain Template#skeleton skeleton}, and so which of them become
@@ -40,6 +41,21 @@ public final class Variation {
     /** A request, and the values of the parameters that stand for literals. */
     public record Filled(Translator.Request request, List<String> values) {}
 
+    /** All that has been learned, for statements that bring nothing new. It is never changed, and so needs no lock. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Learned(int[] groupOf, List<List<String>> constants, BitSet chosen) {
+        boolean covers(Template template) {
+            for (int i = 0; i < groupOf.length; i++) {
+                String source = template.source(i);
+                if (!source.equals(template.source(groupOf[i]))
+                        || !(constants.get(i).isEmpty() || constants.get(i).contains(source))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
     private record Member(int group, String source) {}
 
     /** One statement's groups, and those that are to be parameters. */
@@ -60,7 +76,8 @@ public final class Variation {
 
         /** With constants in place of these parameters, which are counted from 0. */
         public Choice without(BitSet parameters) {
-            var rest = (BitSet) chosen.clone();
+            var rest = new BitSet();
+            rest.or(chosen);
             int[] groupOfParameter = chosen.stream().toArray();
             parameters.stream().forEach(parameter -> rest.clear(groupOfParameter[parameter]));
             return new Choice(template, groupOf, rest);
@@ -75,6 +92,7 @@ public final class Variation {
                     .forEach(obstacles::set);
             synchronized (Variation.this) {
                 pinned.or(obstacles.isEmpty() ? chosen : obstacles);
+                learned = null;
             }
         }
 
@@ -136,13 +154,15 @@ public final class Variation {
 
     private final Supplier<Syntax> syntax;
     private final int characters;
-    /** By literal, the values that it has had as a constant. */
+    /** By literal, the values that it has had as a constant, or none once it varies. */
     private final List<List<String>> seen = new ArrayList<>();
 
     private final BitSet varying = new BitSet();
     private final BitSet pinned = new BitSet();
     /** It is replaced, never changed. */
     private int[] groups;
+
+    private volatile @Nullable Learned learned;
 
     /** @param first a statement that has been translated */
     public Variation(Template first) {
@@ -158,6 +178,14 @@ public final class Variation {
 
     /** Learns from one more statement of the skeleton. */
     public Choice add(Template template) {
+        Learned known = learned;
+        if (known == null || !known.covers(template)) {
+            known = learn(template);
+        }
+        return new Choice(template, known.groupOf, known.chosen);
+    }
+
+    private Learned learn(Template template) {
         List<LiteralSite> sites = syntax.get().sites;
         synchronized (this) {
             for (int i = 0; i < groups.length; i++) {
@@ -187,7 +215,12 @@ public final class Variation {
                 }
             }
             chosen.andNot(pinned);
-            return new Choice(template, groups, chosen.cardinality() > MAX_PARAMETERS ? new BitSet() : chosen);
+            var now = new Learned(
+                    groups,
+                    seen.stream().<List<String>>map(List::copyOf).toList(),
+                    chosen.cardinality() > MAX_PARAMETERS ? new BitSet() : chosen);
+            learned = now;
+            return now;
         }
     }
 

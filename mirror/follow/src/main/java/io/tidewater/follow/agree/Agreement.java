@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,7 @@ public final class Agreement {
     private final Peers peers;
     private final MembershipLog log;
     private final Environment environment;
-    private final long[] recordedByAll;
+    private final AtomicLongArray recordedByAll;
 
     /** The last reply of each member, which tells what entries it lacks. */
     private final Map<Member, Note> heard = new HashMap<>();
@@ -91,6 +92,9 @@ public final class Agreement {
     private volatile Membership membership = Membership.NONE;
     private volatile @Nullable Agreed last;
     private volatile long lastNanos;
+    /** The last round, if it needed this node alone and another would too. Reads take it without the lock. */
+    private volatile @Nullable Agreed alone;
+
     private @Nullable Round running;
     private @Nullable CompletableFuture<Agreed> next;
     private long informedSince = -1;
@@ -103,7 +107,7 @@ public final class Agreement {
         this.peers = peers;
         this.log = log;
         this.environment = environment;
-        recordedByAll = new long[tails.size()];
+        recordedByAll = new AtomicLongArray(tails.size());
         lastNanos = environment.nanoTime();
     }
 
@@ -117,6 +121,10 @@ public final class Agreement {
 
     /** A round that begins after this call does, and so carries the marks as they are now. It never fails, but may never end. */
     public CompletableFuture<Agreed> ask() {
+        Agreed own = alone;
+        if (own != null && hasMarks(own.floors())) {
+            return CompletableFuture.completedFuture(own);
+        }
         return locked(() -> {
             CompletableFuture<Agreed> result = nextResult();
             if (running == null) {
@@ -126,8 +134,17 @@ public final class Agreement {
         });
     }
 
-    public synchronized boolean isRecorded(int log, long slot) {
-        return recordedByAll[log] >= slot;
+    private boolean hasMarks(List<Long> marks) {
+        for (int i = 0; i < tails.size(); i++) {
+            if (tails.get(i).mark() != marks.get(i)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public boolean isRecorded(int log, long slot) {
+        return recordedByAll.get(log) >= slot;
     }
 
     /** Answers another node. It never waits. */
@@ -194,6 +211,7 @@ public final class Agreement {
     /** This node's marks now cover all that was served before this membership. */
     synchronized void noteInformed(Membership under) {
         informedSince = under.founded();
+        alone = records() ? alone : null;
     }
 
     synchronized boolean isInformed() {
@@ -202,6 +220,7 @@ public final class Agreement {
 
     /** From now on no round that needs this process ends. */
     synchronized void retire() {
+        alone = null;
         retired = true;
     }
 
@@ -220,6 +239,7 @@ public final class Agreement {
         if (found.number() <= membership.number()) {
             return false;
         }
+        alone = null;
         membership = found;
         heard.keySet().retainAll(found.members());
         calledAt.keySet().retainAll(found.members());
@@ -313,10 +333,11 @@ public final class Agreement {
         List<Long> floors = new ArrayList<>();
         for (int i = 0; i < tails.size(); i++) {
             floors.add(leastMark(round, under.settled(), i));
-            recordedByAll[i] = Math.max(recordedByAll[i], leastMark(round, round.replies.keySet(), i));
+            recordedByAll.accumulateAndGet(i, leastMark(round, round.replies.keySet(), i), Math::max);
         }
         var agreed = new Agreed(under, floors);
         last = agreed;
+        alone = !under.needsStore() && under.members().equals(List.of(self)) && records() ? agreed : null;
         lastNanos = environment.nanoTime();
         running = null;
         if (next != null) {

@@ -3,6 +3,8 @@ package io.tidewater.query.activity;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** What each form of statement has cost on this node since it started. The rarest are forgotten first. */
 final class StatementCosts {
@@ -26,17 +28,21 @@ final class StatementCosts {
 
     record Line(Key key, Cost cost) {}
 
-    private final Cache<Key, Cost> costs =
+    private final Cache<Key, AtomicReference<Cost>> costs =
             Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FORMS).build();
 
     void add(Key key, Cost cost) {
-        costs.asMap().merge(key, cost, Cost::plus);
+        AtomicReference<Cost> earlier = costs.asMap().putIfAbsent(key, new AtomicReference<>(cost));
+        if (earlier != null) {
+            earlier.accumulateAndGet(cost, Cost::plus);
+        }
     }
 
     List<Line> seenBy(String viewer) {
         return costs.asMap().entrySet().stream()
                 .filter(entry -> Sessions.mayControl(viewer, entry.getKey().user()))
-                .map(entry -> new Line(entry.getKey(), entry.getValue()))
+                .map(entry -> new Line(
+                        entry.getKey(), Objects.requireNonNull(entry.getValue().get())))
                 .toList();
     }
 
