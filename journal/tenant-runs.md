@@ -43,6 +43,11 @@ Copying a large tenant's pages through a merge unopened is the next gain, and wa
 At 25,000 commits a second, shipments change 25,000 rows a second, so an index on them costs about 0.1 core. Line items change 550,000, and runs for them would cost 2.4 cores and 30 MB/s, in about 4 objects a second.
 Lowering the least number of values from 1,024 to 32, which 1,000 skewed tenants needed, would have let their 50 categories ask for just that. So the number rises with the table's rows, and an index that its table outgrows is dropped.
 
+With one value for each 250,000 rows, `bench --rate 4000 --start-rows 10M` still indexed the categories, beside customers and depots. It passed every gate, with apply at 0.66 cores and 10.5 objects a second.
+The rule is now one for each 100,000. That also keeps 500 depots from an index at the size where it would displace their maintained query. The price is that 100 tenants without a policy get none beyond 10M rows.
+
+On the portal at 5M rows, with 1,000 commits a second and 1 GB for apply, tables had one to four runs. At first, six tables had no runs for two rounds of new files while line items were first built. Such builds now have their own thread.
+
 ## Policies
 
 Apply cannot use the SQL analyzer, and a query node analyzes a policy only for a user who reads. But a wrong guess costs only storage. So `PolicyTerms` reads the equalities from the text that PostgreSQL prints, with the lexer alone.

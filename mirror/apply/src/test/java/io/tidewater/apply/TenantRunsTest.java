@@ -290,7 +290,7 @@ class TenantRunsTest {
     @Test
     void anIndexGoesOnceItsTableHasOutgrownTheColumnsValues() {
         // A value may have 100 rows.
-        mirror.restart(new Limits(2, 1 << 19, 9600, 200_000, 10_000, 4, 64 << 20, 100, 16, 512));
+        mirror.restart(new Limits(2, 1 << 19, 24_000, 200_000, 10_000, 4, 64 << 20, 100, 16, 512));
         mirror.batches.define(family.tables());
         write(PROJECTS, Operation.INSERT, IntStream.range(0, 2000), project -> project % 40);
         mirror.round();

@@ -52,7 +52,7 @@ public record Limits(
 
     /** A column whose values have more rows each, on average, is indexed only if it has many values too. */
     public long rowsPerValue() {
-        return Math.ceilDiv(sliceRows(), 4);
+        return Math.ceilDiv(sliceRows(), 10);
     }
 
     /** An index leaves out a file if the strings that it would hold of one row group take more. */
