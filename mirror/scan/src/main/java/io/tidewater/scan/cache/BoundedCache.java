@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Values of recent files wait in a queue of their own. Others may use all the room that these leave, but can push them
  * out of only a share of the cache.
+ *
+ * <p>So do sheltered values, which nothing else can push out of half of it. They are used too seldom for a second chance to
+ * save them from a stream of new files, and are dear to load for their size.
  */
 public final class BoundedCache {
 
@@ -43,6 +46,7 @@ public final class BoundedCache {
     private final Environment environment;
     private final Queue recents = new Queue();
     private final Queue others = new Queue();
+    private final Queue sheltered = new Queue();
     private long loads;
     private long lentBytes;
 
@@ -63,7 +67,12 @@ public final class BoundedCache {
 
     /** @param recent whether its value is, just now, part of what dashboards read; it must take no lock */
     public <T extends Weighed> Slot<T> newSlot(BooleanSupplier recent) {
-        return new Slot<>(recent);
+        return new Slot<>(recents, recent);
+    }
+
+    /** @param deserving whether its value is to be sheltered just now; it must take no lock */
+    public <T extends Weighed> Slot<T> newShelteredSlot(BooleanSupplier deserving) {
+        return new Slot<>(sheltered, deserving);
     }
 
     public long capacityBytes() {
@@ -71,7 +80,7 @@ public final class BoundedCache {
     }
 
     public synchronized long usedBytes() {
-        return recents.bytes + others.bytes;
+        return recents.bytes + others.bytes + sheltered.bytes;
     }
 
     /** How much more of recent files it would keep without evicting any of them. */
@@ -96,19 +105,18 @@ public final class BoundedCache {
     private List<Weighed> makeRoom() {
         List<Weighed> victims = new ArrayList<>();
         long room = Math.max(capacityBytes - lentBytes, capacityBytes / 8);
-        for (int chances = recents.slots.size() + others.slots.size(); usedBytes() > room; ) {
-            if (!recents.slots.isEmpty() && !recents.slots.getFirst().recent.getAsBoolean()) {
+        for (int chances = recents.slots.size() + others.slots.size() + sheltered.slots.size(); usedBytes() > room; ) {
+            if (!recents.slots.isEmpty() && !recents.slots.getFirst().favoured.getAsBoolean()) {
                 Slot<?> aged = recents.slots.getFirst();
                 aged.leaveQueue();
                 aged.join(others);
                 continue;
             }
-            Queue from = others.bytes > othersBytes || recents.slots.isEmpty() ? others : recents;
-            Slot<?> oldest = from.slots.getFirst();
+            Slot<?> oldest = overItsShare(room).slots.getFirst();
             if (oldest.used && chances-- > 0) {
                 oldest.used = false;
                 oldest.leaveQueue();
-                oldest.join(oldest.recent.getAsBoolean() ? recents : others);
+                oldest.join(oldest.properQueue());
             } else {
                 oldest.empty(victims);
             }
@@ -116,9 +124,17 @@ public final class BoundedCache {
         return victims;
     }
 
+    private Queue overItsShare(long room) {
+        if (sheltered.bytes > room / 2) {
+            return sheltered;
+        }
+        return others.bytes > othersBytes || recents.slots.isEmpty() ? others : recents;
+    }
+
     /** The place of one value, which may vanish at any time and is then loaded again. */
     public final class Slot<T extends Weighed> {
-        private final BooleanSupplier recent;
+        private final Queue favouredQueue;
+        private final BooleanSupplier favoured;
         private Queue queue = others;
         private volatile @Nullable T value;
         private @Nullable CompletableFuture<T> loading;
@@ -127,8 +143,9 @@ public final class BoundedCache {
         /** Written without the lock: a lost update only costs a value its second chance. */
         private boolean used;
 
-        private Slot(BooleanSupplier recent) {
-            this.recent = recent;
+        private Slot(Queue favouredQueue, BooleanSupplier favoured) {
+            this.favouredQueue = favouredQueue;
+            this.favoured = favoured;
         }
 
         /** The value if it is cached. This does not count as a use. */
@@ -173,7 +190,7 @@ public final class BoundedCache {
                 value = replacement;
                 weight = bytes;
                 loads++;
-                join(recent.getAsBoolean() ? recents : others);
+                join(properQueue());
                 victims.addAll(makeRoom());
             }
             victims.forEach(Weighed::evicted);
@@ -206,6 +223,10 @@ public final class BoundedCache {
                 value = null;
                 leaveQueue();
             }
+        }
+
+        private Queue properQueue() {
+            return favoured.getAsBoolean() ? favouredQueue : others;
         }
 
         private void join(Queue next) {

@@ -29,7 +29,7 @@ final class KeptSlice {
     private static final int FIRST_ALLOWANCE = 1 << 14;
     /** A slice takes at most this share of the memory cache. */
     private static final int CACHE_SHARE = 6;
-    /** The cache keeps slices up to this size against larger ones, which cost less for each byte to load again. */
+    /** The cache shelters slices up to this size. Larger ones cost less for each byte to load again. */
     private static final int SMALL_BYTES = 256 << 10;
 
     private static final int OWN_BYTES = 400;
@@ -80,7 +80,7 @@ final class KeptSlice {
         this.searched = searched;
         this.tenant = tenant;
         this.parent = parent;
-        slot = searched.table().caches().storage().memory().newSlot(() -> small);
+        slot = searched.table().caches().storage().memory().newShelteredSlot(() -> small);
     }
 
     SearchedColumn searched() {
