@@ -50,9 +50,8 @@ public final class JavaAnswer {
                 Ints.saturatedCast(answer.bytes));
     }
 
-    /** @param rows each has the Java values of the slots */
-    static HeldRows held(List<Slot> slots, List<@Nullable Object[]> rows) {
-        return Objects.requireNonNull(of(slots, CompiledQuery.Result.of(slots, rows), Long.MAX_VALUE));
+    static HeldRows held(List<Slot> slots, CompiledQuery.Result rows) {
+        return Objects.requireNonNull(of(slots, rows, Long.MAX_VALUE));
     }
 
     private boolean add(Vector column, SqlType type) {

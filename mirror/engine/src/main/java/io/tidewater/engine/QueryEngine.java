@@ -8,6 +8,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.engine.RunningQuery.Stage;
 import io.tidewater.engine.WorkerProtocol.Order;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import java.lang.management.ManagementFactory;
@@ -114,7 +115,7 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     /** Admits long work that computes the job's few rows without DuckDB. They are reused like any others. */
-    public Answer runInJava(Job job, RunningQuery query, List<Slot> slots, Supplier<List<@Nullable Object[]>> rows) {
+    public Answer runInJava(Job job, RunningQuery query, List<Slot> slots, Supplier<CompiledQuery.Result> rows) {
         return deliver(
                 results.get(job, query, () -> {
                     heavyRuns.increment();
@@ -125,7 +126,7 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     /** Rows that Java has computed, unless there is no room to keep them for the client. */
-    public Optional<Answer> hold(List<Slot> slots, List<@Nullable Object[]> rows, RunningQuery query) {
+    public Optional<Answer> hold(List<Slot> slots, CompiledQuery.Result rows, RunningQuery query) {
         return Work.briefly(() -> Work.ifAffordable(() -> JavaAnswer.held(slots, rows)))
                 .flatMap(held -> unsent.tryReserve(query.user(), held.bytes()).map(held::open));
     }

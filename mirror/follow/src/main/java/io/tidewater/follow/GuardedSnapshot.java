@@ -57,11 +57,6 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     }
 
     @Override
-    public void fetchAhead(List<ScanRequest> requests) {
-        snapshot.fetchAhead(requests);
-    }
-
-    @Override
     public Split plan(ScanRequest request) {
         return snapshot.plan(request);
     }

@@ -8,7 +8,6 @@ import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
-import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.scan.Batch;
@@ -94,8 +93,8 @@ final class BestKeeper implements Keeper {
         this.allowance = allowance;
         layout = new Layout(List.of(table));
         orderPlace = table.table.used().indexOf((Slot) order.value());
-        byOrder = (left, right) -> Finishing.compare(order, left.values[orderPlace], right.values[orderPlace]);
-        needed = Math.toIntExact(Math.max(1, shape.finishing().rowsNeeded(Evaluator.OF_CONSTANTS)));
+        byOrder = (left, right) -> order.compare(left.values[orderPlace], right.values[orderPlace]);
+        needed = Math.toIntExact(Math.max(1, shape.lastSteps().rowsNeeded(Evaluator.OF_CONSTANTS)));
         capacity = needed + Math.max(needed, MIN_RESERVE);
     }
 
@@ -323,7 +322,7 @@ final class BestKeeper implements Keeper {
         }
 
         boolean takes(@Nullable Object place) {
-            return !tied && (last == null || Finishing.compare(order, place, last.values[orderPlace]) <= 0);
+            return !tied && (last == null || order.compare(place, last.values[orderPlace]) <= 0);
         }
 
         void add(Row row) {

@@ -1,11 +1,12 @@
 package io.tidewater.maintained;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
-import io.tidewater.dialect.shape.Finishing;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -83,6 +84,7 @@ public final class KeptShape implements Upkeep.Listener {
     private final Environment environment;
     private final Reach reach = new Reach();
     final Account account;
+    private final Supplier<CompiledQuery> lastSteps;
 
     /** More runs would only wait for the engine. Here they can still get the shape, once it is built. */
     private final Semaphore scans;
@@ -110,6 +112,7 @@ public final class KeptShape implements Upkeep.Listener {
     KeptShape(long id, Recurring query, MaintainedQueries node) {
         this.id = id;
         this.query = query;
+        lastSteps = Suppliers.memoize(() -> CompiledQuery.of(query.shape().lastSteps()));
         this.node = node;
         environment = node.environment;
         account = new Account(node.policy);
@@ -122,7 +125,7 @@ public final class KeptShape implements Upkeep.Listener {
         }
     }
 
-    <T> T answer(Question question, Statement.Run run, Function<Finishing.Rows, T> found, Supplier<T> plain) {
+    <T> T answer(Question question, Statement.Run run, Function<CompiledQuery.Result, T> found, Supplier<T> plain) {
         Snapshot snapshot = run.snapshot();
         if (barred) {
             return miss(run, plain);
@@ -149,7 +152,7 @@ public final class KeptShape implements Upkeep.Listener {
                         run.moveOn().run();
                     }
                     long begun = run.query().workNanos();
-                    Optional<Finishing.Rows> rows =
+                    Optional<CompiledQuery.Result> rows =
                             run.inTurn().apply(() -> Work.ifAffordable(() -> rows(state, question, run.evaluator())));
                     if (rows.isPresent()) {
                         T answer = found.apply(rows.get());
@@ -219,10 +222,10 @@ public final class KeptShape implements Upkeep.Listener {
     }
 
     /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
-    private Finishing.@Nullable Rows rows(Keeper.@Nullable State state, Question question, Evaluator evaluator) {
+    private CompiledQuery.@Nullable Result rows(Keeper.@Nullable State state, Question question, Evaluator evaluator) {
         try {
             List<@Nullable Object[]> rows = state == null ? null : state.rows(question, evaluator);
-            return rows == null ? null : query.shape().finishing().apply(rows, evaluator);
+            return rows == null ? null : lastSteps.get().finish(rows, evaluator);
         } catch (RuntimeException _) {
             return null;
         }

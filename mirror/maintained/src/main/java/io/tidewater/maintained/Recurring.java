@@ -118,7 +118,7 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
 
     boolean takesTooManyRows() {
         return shape.content() instanceof Shape.Best
-                && shape.finishing().rowsNeeded(Evaluator.OF_CONSTANTS) > BestKeeper.MAX_LIMIT;
+                && shape.lastSteps().rowsNeeded(Evaluator.OF_CONSTANTS) > BestKeeper.MAX_LIMIT;
     }
 
     private List<TableReader> readers() {

@@ -5,11 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.plan.Evaluator;
-import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.shape.NoShapeException;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.engine.RunningQuery;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -48,7 +48,7 @@ public final class Statement {
             Evaluator evaluator,
             RunningQuery query,
             Runnable moveOn,
-            Function<Supplier<Optional<Finishing.Rows>>, Optional<Finishing.Rows>> inTurn) {}
+            Function<Supplier<Optional<CompiledQuery.Result>>, Optional<CompiledQuery.Result>> inTurn) {}
 
     private final MaintainedQueries node;
     final String sql;
@@ -89,7 +89,7 @@ public final class Statement {
         obstacle = why;
     }
 
-    public <T> T answer(Run run, BiFunction<KeptShape, Finishing.Rows, T> found, Supplier<T> plain) {
+    public <T> T answer(Run run, BiFunction<KeptShape, CompiledQuery.Result, T> found, Supplier<T> plain) {
         if (shape == null) {
             return plain.get();
         }

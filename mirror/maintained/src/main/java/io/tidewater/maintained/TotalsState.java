@@ -82,12 +82,12 @@ record TotalsState(
 
     /** Where the query takes the first groups by a total, only those that can be among them. */
     private int[] contenders(int[] groups, long[] totals, Evaluator evaluator) {
-        Optional<SortKey> leading = shape.finishing().leadingKey();
+        Optional<SortKey> leading = shape.lastSteps().leadingKey();
         int total = leading.isEmpty()
                 ? -1
                 : Lists.transform(content.totals(), Shape.Total::slot)
                         .indexOf(leading.get().value());
-        long needed = total < 0 ? Long.MAX_VALUE : shape.finishing().rowsNeeded(evaluator);
+        long needed = total < 0 ? Long.MAX_VALUE : shape.lastSteps().rowsNeeded(evaluator);
         if (needed >= groups.length || needed > MAX_PRESELECTED || needed == 0) {
             return groups;
         }

@@ -1,7 +1,9 @@
 package io.tidewater.dialect.plan;
 
+import io.tidewater.dialect.value.ValueOrder;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression that the engine orders as PostgreSQL orders the one that it stands for.
@@ -24,6 +26,12 @@ public record SortKey(Expr value, boolean descending, boolean nullsFirst, boolea
 
     public SortKey asUsual() {
         return new SortKey(value, descending, nullsFirst, true);
+    }
+
+    /** Negative if the left of two of its Java values comes first. */
+    public int compare(@Nullable Object left, @Nullable Object right) {
+        boolean reversed = (left == null || right == null) ? nullsFirst : descending;
+        return (reversed ? -1 : 1) * ValueOrder.compare(left, right);
     }
 
     public static List<SortKey> map(List<SortKey> keys, UnaryOperator<Expr> change) {

@@ -80,4 +80,13 @@ public final class ScanConditions {
                                 && ColumnFilters.haveOneForm(
                                         type, scan.column(other).type()));
     }
+
+    /** Whether a scan can test the condition exactly, and it leaves the slot one value at most. */
+    static boolean fixes(Plan.Scan scan, Slot slot, Expr condition) {
+        return Comparison.of(condition).equals(Optional.of(Comparison.EQUAL))
+                && condition.slots().equals(List.of(slot))
+                && isExact(scan, condition)
+                && new ConditionReader(scan.slots()).read(condition) instanceof Condition.Compared compared
+                && compared.comparison() == Comparison.EQUAL;
+    }
 }

@@ -75,7 +75,7 @@ final class SubqueryValues {
                         query.where().stream()
                                 .flatMap(test -> test.slots().stream()
                                         .filter(slot ->
-                                                scan.slots().contains(slot) && KeyFilter.fixes(scan, slot, test)))
+                                                scan.slots().contains(slot) && ScanConditions.fixes(scan, slot, test)))
                                 .map(Expr.class::cast)
                                 .toList());
     }

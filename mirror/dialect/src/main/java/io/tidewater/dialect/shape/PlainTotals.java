@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param conditions each of which the scan tests exactly
  * @param totals the argument of each is a slot of the scan, or true for {@code count(*)}
  */
-public record PlainTotals(Plan.Scan scan, List<Expr> conditions, List<Shape.Total> totals, Finishing finishing) {
+public record PlainTotals(Plan.Scan scan, List<Expr> conditions, List<Shape.Total> totals, LastSteps lastSteps) {
     public static Optional<PlainTotals> of(Plan.Select query) {
         Shape shape;
         try {
@@ -38,7 +38,7 @@ public record PlainTotals(Plan.Scan scan, List<Expr> conditions, List<Shape.Tota
         boolean plain = conditions.stream().allMatch(condition -> ScanConditions.isExact(scan, condition))
                 && totals.totals().stream().allMatch(total -> isPlain(total, scan));
         return plain
-                ? Optional.of(new PlainTotals(scan, List.copyOf(conditions), totals.totals(), shape.finishing()))
+                ? Optional.of(new PlainTotals(scan, List.copyOf(conditions), totals.totals(), shape.lastSteps()))
                 : Optional.empty();
     }
 

@@ -27,7 +27,7 @@ public record Shape(
         List<Key> keys,
         Optional<Window> window,
         Content content,
-        Finishing finishing,
+        LastSteps lastSteps,
         List<Expr> switches,
         List<Expr> pinned) {
     /**
@@ -51,7 +51,7 @@ public record Shape(
 
     public record Bound(Comparison comparison, Expr operand) {}
 
-    /** What is kept for each key, and given to the {@link Finishing}. */
+    /** What is kept for each key, and given to the {@link LastSteps}. */
     public sealed interface Content {}
 
     /**

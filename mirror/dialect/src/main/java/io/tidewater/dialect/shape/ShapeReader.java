@@ -114,11 +114,11 @@ final class ShapeReader {
 
         if (grouping != null) {
             var totals = new TotalsReader(grouping, value -> ofRow(sources.inlined(value)));
-            Finishing finishing = finishing(
+            LastSteps lastSteps = lastSteps(
                     totals.layout(),
                     Stream.concat(totals.step().stream(), selects.stream()).toList());
             return new Shape(
-                    query, withUsed(tables), where, keys, window, totals.totals(), finishing, switches, pinned);
+                    query, withUsed(tables), where, keys, window, totals.totals(), lastSteps, switches, pinned);
         }
         unless(tables.size() == 1, "it takes the first rows of a join");
         unless(
@@ -132,8 +132,8 @@ final class ShapeReader {
                 "it takes the first rows under a condition that a scan cannot test");
         Plan.Select last = lastStep(List.of());
         List<Shape.Table> table = withUsed(tables);
-        Finishing finishing = finishing(table.getFirst().used(), List.of(last));
-        SortKey order = finishing
+        LastSteps lastSteps = lastSteps(table.getFirst().used(), List.of(last));
+        SortKey order = lastSteps
                 .leadingKey()
                 .filter(key -> key.value() instanceof Slot slot && ScanConditions.isStoredInOrder(first, slot))
                 .orElseThrow(
@@ -146,7 +146,7 @@ final class ShapeReader {
                 keys,
                 window,
                 new Shape.Best(order),
-                finishing(table.getFirst().used(), List.of(cut)),
+                lastSteps(table.getFirst().used(), List.of(cut)),
                 switches,
                 pinned);
     }
@@ -308,8 +308,8 @@ final class ShapeReader {
         return last;
     }
 
-    private static Finishing finishing(List<Slot> layout, List<Plan.Select> steps) {
-        return Finishing.of(layout, steps).orElseThrow(() -> new NoShapeException(NEEDS_ENGINE));
+    private static LastSteps lastSteps(List<Slot> layout, List<Plan.Select> steps) {
+        return LastSteps.of(layout, steps).orElseThrow(() -> new NoShapeException(NEEDS_ENGINE));
     }
 
     /** Takes note of an expression that is computed for each row. */

@@ -41,6 +41,9 @@ record Arrange(
         } else if (!correlated && distinctOn.isEmpty() && order.isEmpty()) {
             RowSet rows =
                     prefix != null && prefix.rows() < end ? input.run(run, outer, prefix) : atLeast(end, run, outer);
+            if ((start > 0 && start < rows.size()) || end < rows.size()) {
+                run.notePartedTies();
+            }
             return rows.keep(Selections.range((int) Math.min(start, rows.size()), (int) Math.min(end, rows.size())));
         }
         RowSet rows = input.run(run, outer, null);
@@ -54,7 +57,11 @@ record Arrange(
         if (!correlated && !order.isEmpty() && end <= rows.size() / FEW) {
             rows = rows.keep(orderOf(rows, run).contenders(rows.size(), (int) end));
         }
-        int[] sorted = orderOf(rows, run).sorted(rows.size());
+        RowOrder sorting = orderOf(rows, run);
+        int[] sorted = sorting.sorted(rows.size());
+        if (!correlated && (partsTies(sorted, start, sorting) || partsTies(sorted, end, sorting))) {
+            run.notePartedTies();
+        }
         if (start == 0 && end >= sorted.length) {
             return rows.take(sorted);
         }
@@ -63,6 +70,10 @@ record Arrange(
                         ? cutForEachOwner(sorted, rows.owners(), outer.size(), start, end)
                         : Arrays.copyOfRange(
                                 sorted, (int) Math.min(start, sorted.length), (int) Math.min(end, sorted.length)));
+    }
+
+    private static boolean partsTies(int[] sorted, long cut, RowOrder order) {
+        return cut > 0 && cut < sorted.length && order.compare(sorted[(int) cut - 1], sorted[(int) cut]) == 0;
     }
 
     private RowSet atLeast(long wanted, QueryRun run, RowSet outer) {

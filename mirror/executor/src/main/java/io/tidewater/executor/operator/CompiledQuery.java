@@ -6,43 +6,54 @@ import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.dialect.value.Footprint;
+import io.tidewater.dialect.shape.LastSteps;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Scan;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A query that Java can run. It is compiled once and never changes, so any number of runs may share it. */
 public final class CompiledQuery {
-    /** A whole answer, with a vector for each of the query's slots. */
-    public record Result(int size, List<Vector> columns) {
-        /** @param rows each has the Java values of the slots */
-        public static Result of(List<Slot> slots, List<@Nullable Object[]> rows) {
-            List<Vector> columns = new ArrayList<>(slots.size());
-            for (Slot slot : slots) {
-                var values = Appender.of(slot.type(), rows.size());
-                for (@Nullable Object[] row : rows) {
-                    Work.charge(Footprint.of(row[columns.size()]));
-                    values.add(row[columns.size()]);
-                }
-                columns.add(values.vector());
+    /**
+     * A whole answer, with a vector for each of the query's slots.
+     *
+     * @param arbitrary whether an uncorrelated limit or offset chose among rows that tie, so that other answers are right too
+     */
+    public record Result(int size, List<Vector> columns, boolean arbitrary) {
+        /** Each as its Java values. */
+        public List<@Nullable Object[]> rows() {
+            return IntStream.range(0, size)
+                    .<@Nullable Object[]>mapToObj(this::row)
+                    .toList();
+        }
+
+        private @Nullable Object[] row(int row) {
+            @Nullable Object[] values = new Object[columns.size()];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = columns.get(i).get(row);
             }
-            return new Result(rows.size(), columns);
+            return values;
         }
     }
 
     private final Operator root;
+    private final Slot[] inputs;
     private final Slot[] outputs;
     private final List<Operand> operands;
     private final int places;
 
-    private CompiledQuery(Plan.Select query, List<ScanPlan> scans) {
+    /** @param given stands in the query for the rows that each run is given, if it is given any */
+    private CompiledQuery(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given) {
         var compiler = new PlanCompiler(query, scans);
+        if (given != null) {
+            compiler.replace(given, Operator.OUTER_ROWS);
+        }
         root = compiler.step(query);
+        inputs = given == null ? new Slot[0] : given.slots().toArray(Slot[]::new);
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
@@ -50,8 +61,26 @@ public final class CompiledQuery {
 
     /** @throws NotCompilable if it has a part that only DuckDB can run */
     public static CompiledQuery of(Translation translation) {
+        return of(translation.narrowed(), translation.scans(), null);
+    }
+
+    /**
+     * For {@link #finish}.
+     *
+     * @throws NotCompilable if they have a part that only DuckDB can run
+     */
+    public static CompiledQuery of(LastSteps steps) {
+        Plan given = new Plan.Values(steps.input(), List.of());
+        Plan query = given;
+        for (Plan.Select select : steps.selects()) {
+            query = select.reading(query);
+        }
+        return of((Plan.Select) query, List.of(), given);
+    }
+
+    private static CompiledQuery of(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given) {
         try {
-            return new CompiledQuery(translation.narrowed(), translation.scans());
+            return new CompiledQuery(query, scans, given);
         } catch (StackOverflowError _) {
             throw PlanCompiler.tooDeep();
         }
@@ -66,12 +95,30 @@ public final class CompiledQuery {
      *
      * @param scans by the index of their {@link ScanPlan}
      * @param betweenSteps is called often, and may wait or throw
-     * @throws TooLarge if it scans more than {@code maxRows}, a step has more, or all steps together have many times as many. Also if
-     *     it takes a quarter of the memory for statements.
+     * @throws TooLarge if it scans more than {@code maxRows}, a step has more, or all steps together have many times as many.
+     *     Also if it takes a quarter of the memory for statements.
      */
     public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps) {
-        RowSet rows =
-                root.run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW, null);
-        return new Result(rows.size(), Arrays.asList(rows.columns(outputs)));
+        return run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW);
+    }
+
+    private Result run(QueryRun run, RowSet given) {
+        RowSet rows = root.run(run, given, null);
+        return new Result(rows.size(), Arrays.asList(rows.columns(outputs)), run.hasPartedTies());
+    }
+
+    /** Runs {@link LastSteps} on rows of Java values. */
+    public Result finish(List<@Nullable Object[]> rows, Evaluator evaluator) {
+        Vector[] columns = new Vector[inputs.length];
+        for (int i = 0; i < columns.length; i++) {
+            var values = Appender.of(inputs[i].type(), rows.size());
+            for (@Nullable Object[] row : rows) {
+                values.add(row[i]);
+            }
+            columns[i] = values.vector();
+            Work.charge(columns[i].retainedBytes());
+        }
+        var run = new QueryRun(evaluator, operands, List.<Scan>of()::get, Long.MAX_VALUE, () -> {}, places);
+        return run(run, RowSet.of(rows.size(), inputs, columns));
     }
 }

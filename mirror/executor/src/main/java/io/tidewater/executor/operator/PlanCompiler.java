@@ -90,6 +90,10 @@ final class PlanCompiler {
         return places;
     }
 
+    void replace(Plan step, Operator rows) {
+        steps.put(step, rows);
+    }
+
     Operator step(Plan step) {
         Operator known = steps.get(step);
         if (known == null) {

@@ -24,6 +24,7 @@ final class QueryRun extends Evaluation {
     private final long maxBytes = Work.heldBytes() + MemoryAccount.STATEMENTS.limitBytes() / 4;
     private long scanned;
     private long handled;
+    private boolean partedTies;
 
     QueryRun(
             Evaluator evaluator,
@@ -67,6 +68,14 @@ final class QueryRun extends Evaluation {
     void examine(long rows) {
         handled += rows + ROWS_PER_STEP;
         admit(0);
+    }
+
+    void notePartedTies() {
+        partedTies = true;
+    }
+
+    boolean hasPartedTies() {
+        return partedTies;
     }
 
     void noteScanned(int rows) {

@@ -101,7 +101,7 @@ final class MaintainedAnswers {
                 (shape, rows) -> {
                     checks.offer(query, query.plan(), shape, rows);
                     Optional<Answer> held =
-                            engine.hold(query.plan().translation().plan().slots(), rows.values(), query.running());
+                            engine.hold(query.plan().translation().plan().slots(), rows, query.running());
                     held.ifPresent(_ -> hits.increment());
                     return held.orElseGet(otherwise);
                 },
@@ -118,9 +118,9 @@ final class MaintainedAnswers {
         return part.statement.answer(
                 run(query),
                 (shape, rows) -> {
-                    Optional<SystemRows> handed = rows.values().size() > MAX_HANDED_ROWS
+                    Optional<SystemRows> handed = rows.size() > MAX_HANDED_ROWS
                             ? Optional.empty()
-                            : Work.ifAffordable(() -> carried(part, rows.values()));
+                            : Work.ifAffordable(() -> carried(part, rows.rows()));
                     if (handed.isEmpty()) {
                         return otherwise.get();
                     }

@@ -7,7 +7,6 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.ValueText;
@@ -15,6 +14,7 @@ import io.tidewater.engine.Answer;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.engine.StoredValues;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.KeptShape;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
@@ -53,7 +53,7 @@ final class SpotChecks {
     }
 
     /** @param plan that of the query, or of the part of it that the shape answers */
-    void offer(BoundQuery query, QueryPlan plan, KeptShape shape, Finishing.Rows rows) {
+    void offer(BoundQuery query, QueryPlan plan, KeptShape shape, CompiledQuery.Result rows) {
         long due = dueNanos.get();
         if (environment.nanoTime() >= due
                 && shape.hasRested(pause.isZero() ? 0 : REST)
@@ -75,7 +75,7 @@ final class SpotChecks {
         }
     }
 
-    private void check(BoundQuery query, KeptShape shape, Finishing.Rows rows, long start) {
+    private void check(BoundQuery query, KeptShape shape, CompiledQuery.Result rows, long start) {
         long workBefore = query.running().workNanos();
         try {
             QueryEngine.work(Cancellation.NONE, () -> Work.ifAffordable(() -> agree(query, rows)))
@@ -91,10 +91,10 @@ final class SpotChecks {
         }
     }
 
-    private boolean agree(BoundQuery query, Finishing.Rows rows) {
+    private boolean agree(BoundQuery query, CompiledQuery.Result rows) {
         List<Slot> slots = query.plan().translation().plan().slots();
         Multiset<List<@Nullable String>> kept = HashMultiset.create();
-        rows.values().forEach(row -> kept.add(texts(slots, column -> row[column])));
+        rows.rows().forEach(row -> kept.add(texts(slots, column -> row[column])));
         try (Answer answer = engine.run(query.job(false), query.running())) {
             Multiset<List<@Nullable String>> scanned = HashMultiset.create();
             for (Batch next; (next = answer.next()) != null; ) {

@@ -15,6 +15,7 @@ import io.tidewater.engine.Answer;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.StoredValues;
 import io.tidewater.engine.spread.SpreadScans;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.ColumnTotals;
@@ -47,7 +48,10 @@ final class SpreadTotals {
     Optional<Route> routeOf(BoundQuery query) {
         QueryPlan plan = query.plan();
         PlainTotals form = plan.isRepeatable() && plan.translation().scans().size() == 1
-                ? forms.get(plan, _ -> PlainTotals.of(plan.translation().plan()))
+                ? forms.get(
+                                plan,
+                                _ -> PlainTotals.of(plan.translation().plan())
+                                        .filter(_ -> plan.compiled().isPresent()))
                         .orElse(null)
                 : null;
         if (form == null) {
@@ -84,9 +88,8 @@ final class SpreadTotals {
                     Object[] row = form.totals().stream()
                             .map(total -> value(total, form, totals))
                             .toArray();
-                    return form.finishing()
-                            .apply(Collections.singletonList(row), Evaluator.of(query.execution()))
-                            .values();
+                    return CompiledQuery.of(form.lastSteps())
+                            .finish(Collections.singletonList(row), Evaluator.of(query.execution()));
                 });
     }
 

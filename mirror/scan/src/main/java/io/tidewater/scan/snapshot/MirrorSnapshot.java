@@ -8,7 +8,6 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.slice.SliceScans;
 import io.tidewater.scan.slice.TablesAtBatch;
 import io.tidewater.scan.split.PageChoice;
@@ -204,12 +203,6 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
             }
         }
         return after;
-    }
-
-    @Override
-    public void fetchAhead(List<ScanRequest> requests) {
-        requests.forEach(
-                request -> caches.storage().readAhead(() -> new SplitRunner(caches).prefetchKeys(plan(request))));
     }
 
     @Override

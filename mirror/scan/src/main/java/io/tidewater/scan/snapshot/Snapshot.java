@@ -57,9 +57,6 @@ public interface Snapshot {
      */
     List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation);
 
-    /** Starts to fetch what those of the requests that look up a few keys will need. */
-    default void fetchAhead(List<ScanRequest> requests) {}
-
     /**
      * A table's size, from its metadata alone.
      *

@@ -2,8 +2,11 @@ package io.tidewater.cluster.portal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.bench.portal.Pool;
 import io.tidewater.bench.portal.Pools;
 import io.tidewater.bench.portal.Portal;
+import io.tidewater.bench.portal.Reply;
+import io.tidewater.bench.portal.Request;
 import io.tidewater.bench.portal.Template;
 import io.tidewater.bench.portal.Visit;
 import io.tidewater.bench.portal.Visitors;
@@ -11,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
@@ -52,6 +56,25 @@ class PortalIT {
                 Checks.tour(TEMPLATES, TENANTS, new Random(1)), mirror.address(), Address.of(primary.postgres()));
         assertThat(checks.faults()).isEmpty();
         assertThat(checks.counts().get(Checks.Verdict.RIGHT)).isGreaterThan(TEMPLATES.size());
+    }
+
+    @Test
+    void javaCanRunEveryTemplate() throws SQLException {
+        mirror.cluster().awaitPostgres();
+        var random = new Random(1);
+        try (var tenants = new Pool(mirror.address().tenants(), 1, PATIENCE);
+                var analysts = new Pool(mirror.address().owner(), 1, PATIENCE)) {
+            for (Template template : TEMPLATES) {
+                String sql = "EXPLAIN VERBOSE " + template.fill(TENANTS, Instant.now(), random);
+                Reply plan =
+                        (template.ofAnalyst() ? analysts : tenants).ask(new Request(template, sql, TENANTS, TENANTS));
+
+                assertThat(plan.toString())
+                        .as(template.name())
+                        .contains("Shared as")
+                        .doesNotContain("Java cannot run");
+            }
+        }
     }
 
     @Test

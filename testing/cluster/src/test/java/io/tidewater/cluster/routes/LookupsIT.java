@@ -73,7 +73,7 @@ class LookupsIT {
                     compare(InlinedLiterals.of(random), source, mirror, InlinedLiterals::asWritten);
                 }
                 varyingLiteralsBecomeParameters(mirrors.getFirst());
-                assertThat(javaAnswers(cluster)).isGreaterThan(ROUNDS * QUERIES_PER_ROUND / 5);
+                assertThat(total(cluster, "java_answers_total")).isGreaterThan(ROUNDS * QUERIES_PER_ROUND / 5);
                 manyRowsGoToDuckDb(cluster, source, mirrors.getFirst());
             }
         }
@@ -82,7 +82,7 @@ class LookupsIT {
     private static void manyRowsGoToDuckDb(TestCluster cluster, Connection source, Connection mirror)
             throws SQLException {
         update(mirror, "SET tidewater.java_rows = 20000");
-        long before = javaAnswers(cluster);
+        long before = total(cluster, "java_handovers_total");
         compare(
                 ofLarge(
                         "WHERE a = 1 ORDER BY b DESC",
@@ -90,7 +90,9 @@ class LookupsIT {
                         "JOIN large other USING (a) WHERE a = 1 AND large.b < 30"),
                 source,
                 mirror);
-        assertThat(javaAnswers(cluster) - before).as("only the first two").isEqualTo(2);
+        assertThat(total(cluster, "java_handovers_total") - before)
+                .as("only the join")
+                .isEqualTo(1);
         compare(
                 ofLarge(
                         "WHERE a = 2 AND b > 4990",
@@ -154,10 +156,9 @@ class LookupsIT {
                 .containsOnly("Shared as: SELECT sum(nd) FROM pairs WHERE tt = 'steady' AND n8 = $1 AND dz > $2");
     }
 
-    private static long javaAnswers(TestCluster cluster) {
+    private static long total(TestCluster cluster, String metric) {
         return cluster.reports().stream()
-                .mapToLong(node ->
-                        node.gauges().getOrDefault("java_answers_total", 0).longValue())
+                .mapToLong(node -> node.gauges().getOrDefault(metric, 0).longValue())
                 .sum();
     }
 }

@@ -1,0 +1,102 @@
+package io.tidewater.dialect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.executor.operator.TooLarge;
+import io.tidewater.scan.Scan;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a run in Java may cost. A step that is quadratic, or does not stop early, passes the limit on rows. */
+class CompiledQueryTest {
+    private static final long MAX_ROWS = 100_000;
+    private static final String TABLE = "WITH RECURSIVE t AS (SELECT n, n % 3 AS k FROM generate_series(1, 30000) n) ";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            30000 | SELECT count(*) FROM t a, t b, t c WHERE a.k = b.k AND b.n = c.n AND a.n = c.n
+            30000 | SELECT count(*) FROM t a JOIN t b ON nullif(a.n, 1) IS NOT DISTINCT FROM nullif(b.n, 1)
+            30001 | SELECT count(*) FROM t a FULL JOIN t b ON a.n = b.n + 1
+            30000 | SELECT count(n) FROM generate_series(0, 30000, 10) low LEFT JOIN t ON n >= low AND n < low + 10
+            15000 | SELECT count(*) FROM t a WHERE n > (SELECT avg(n) FROM t b WHERE b.k = a.k)
+            29999 | SELECT count((SELECT b.n FROM t b WHERE b.n = a.n + 1)) FROM t a
+            30000 | SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND b.n <> a.n)
+            1     | SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE b.n > a.n)
+            1     | SELECT count(*) FROM t WHERE n >= ALL (SELECT n FROM t)
+            1     | SELECT count(*) FROM t WHERE n NOT IN (SELECT n + 1 FROM t)
+            29998 | SELECT min(l.n) FROM t a, LATERAL (SELECT n FROM t b WHERE b.k = a.k ORDER BY n DESC LIMIT 1) l
+            2000  | SELECT g FROM generate_series(1, 1000000000000) g WHERE g % 1000 = 0 LIMIT 1 OFFSET 1
+            70    | , r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT i FROM r WHERE i % 70 = 0 LIMIT 1
+            """)
+    void aStepCostsNoMoreThanItsRows(long expected, String query) {
+        assertThat(value(TABLE + query, () -> {})).isEqualTo(expected);
+    }
+
+    @Test
+    void aSubquerysColumnIsComputedOnlyForTheRowsThatAreKept() {
+        assertThat(value(TABLE + "SELECT max(q) FROM (SELECT 6 / k AS q, k FROM t) s WHERE k > 0 AND q > 0", () -> {}))
+                .isEqualTo(6L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM t a JOIN t b USING (k)",
+                "SELECT count(*) FROM t a JOIN t b ON a.n + b.n = 0",
+                "SELECT count(*) FROM generate_series(-9223372036854775807, 9223372036854775807)",
+                "SELECT count(*) FROM t, generate_series(k, 10)",
+                ", r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT count(*) FROM r"
+            })
+    void aRunEndsOnceItProvesLarge(String query) {
+        assertThatThrownBy(() -> value(TABLE + query, () -> {})).isInstanceOf(TooLarge.class);
+    }
+
+    @Test
+    void aRunCanBeStoppedWithinOneJoin() {
+        var calls = new AtomicInteger();
+        Runnable check = () -> {
+            if (calls.incrementAndGet() == 25) {
+                throw new CancellationException();
+            }
+        };
+
+        assertThatThrownBy(() -> value(
+                        "SELECT count(*) FROM generate_series(1, 1000) a, generate_series(1, 1000) b WHERE a + b = 0",
+                        check))
+                .isInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    void aDeepPlanIsLeftToDuckDb() {
+        String chain = IntStream.range(0, 110)
+                .mapToObj(i -> ", t%d AS (SELECT n + 1 AS n FROM t%d)".formatted(i + 1, i))
+                .collect(Collectors.joining("", "WITH t0 AS (SELECT generate_series(1, 2) AS n)", " TABLE t110"));
+
+        assertThatThrownBy(() -> value(chain, () -> {})).isInstanceOf(NotCompilable.class);
+    }
+
+    private static Object value(String sql, Runnable betweenSteps) {
+        Translation translation = Translator.translate(sql, List.of(), ZoneOffset.UTC, (_, _) -> Optional.empty());
+        return CompiledQuery.of(translation)
+                .run(
+                        translation.bind(new FixedExecution(List.of())).evaluator(),
+                        List.<Scan>of()::get,
+                        MAX_ROWS,
+                        betweenSteps)
+                .columns()
+                .getFirst()
+                .get(0);
+    }
+}
