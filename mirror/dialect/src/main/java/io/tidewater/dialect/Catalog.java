@@ -5,6 +5,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.type.Field;
+import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
 import java.util.Map;
@@ -154,5 +155,19 @@ public interface Catalog {
     /** The overloads of a function that the server defines. They take the place of built-in ones of that name. */
     default List<CatalogFunction> functions(String name) {
         return List.of();
+    }
+
+    /** The relation of {@code pg_catalog} whose rows one of the server's functions without parameters returns. */
+    default Optional<String> relationOfFunction(String name) {
+        return Optional.empty();
+    }
+
+    default Optional<SourceDomain> domain(String schema, String name) {
+        return Optional.empty();
+    }
+
+    /** Finds a partition of a table. Throws if the actor cannot read it by that name. */
+    default Optional<Relation.Partition> partition(@Nullable String schema, String name, Actor actor) {
+        return Optional.empty();
     }
 }

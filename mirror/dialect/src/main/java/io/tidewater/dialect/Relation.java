@@ -75,6 +75,13 @@ public sealed interface Relation {
 
     record Name(String schema, String name) {}
 
+    /**
+     * The rows of a table that one of its partitions holds.
+     *
+     * @param condition in PostgreSQL's dialect, over the table's columns
+     */
+    record Partition(Name table, String schema, String condition, boolean leaf) {}
+
     /** A relation as a view's query calls it, and as the catalog does now. */
     record Bound(Name then, Name now, List<BoundColumn> columns) {}
 

@@ -17,8 +17,7 @@ public record ScanPlan(int index, Plan.Scan step, List<Output> outputs, List<Sem
     }
 
     /**
-     * The SQL knows the column as {@code name}. It is a VARCHAR if its type {@linkplain SqlType#travelsAsText travels as
-     * text}, and otherwise has its {@linkplain SqlType#engineName engine type}.
+     * The SQL knows the column as {@code name}. It has the {@linkplain SqlType#engineName engine type} of its slot.
      */
     public record Output(Relation.Attribute column, String name) {}
 }

@@ -17,7 +17,7 @@ final class SourceIds {
                 .flatMap(scan -> scan.outputs().stream())
                 .filter(output -> output.column().type().scalar().identity() == PgType.OID)
                 .findFirst()
-                .filter(_ -> scans.stream().anyMatch(SourceIds::isCatalog) || namesTypes(plan))
+                .filter(_ -> scans.stream().anyMatch(SourceIds::isCatalog) || namesObjects(plan))
                 .ifPresent(output -> {
                     throw PgException.unsupported(
                                     "reading the source's ids in the column \"%s\" together with the mirror's catalog"
@@ -30,11 +30,11 @@ final class SourceIds {
         return scan.table().schema().equals("pg_catalog");
     }
 
-    private static boolean namesTypes(Plan plan) {
+    private static boolean namesObjects(Plan plan) {
         List<Expr> values = new ArrayList<>();
         plan.walk(step -> values.addAll(step.expressions()));
         return values.stream()
                 .anyMatch(value -> value.contains(part ->
-                        part instanceof Expr.Hosted call && call.function().equals("#user_types")));
+                        part instanceof Expr.Hosted call && call.function().startsWith("#")));
     }
 }

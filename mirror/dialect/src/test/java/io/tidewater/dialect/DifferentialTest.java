@@ -420,8 +420,13 @@ class DifferentialTest {
     }
 
     @Test
-    void aFunctionIsNotNamedByItsId() {
-        assertThat(DuckDbMirror.typeOrState("SELECT 1242::regproc")).isEqualTo("0A000");
+    void aFunctionThatTheCatalogDoesNotListIsNotNamed() {
+        var listed = Probe.of("SELECT 1242::regproc, 750::regprocedure, 'pg_catalog.array_in'::regproc::oid");
+        assertThat(mirror.answer(listed, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, listed));
+        assertThat(mirror.answer(Probe.of("SELECT 1397::regproc"), ZoneOffset.UTC))
+                .isInstanceOfSatisfying(
+                        Answer.Failure.class,
+                        failure -> assertThat(failure.sqlState()).isEqualTo("0A000"));
     }
 
     /** Whichever row is chosen, the test is true or unknown. Two choices could make it false. */

@@ -1,6 +1,7 @@
 package io.tidewater.engine;
 
 import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.engine.duckdb.DuckChunk;
 import io.tidewater.engine.duckdb.DuckQuery;
@@ -28,7 +29,8 @@ record ScanSource(Scan scan) implements RowSource {
         }
         return plan.outputs().stream()
                 .map(output -> new DuckQuery.Column(
-                        output.name(), deliveredAs(output.column().type())))
+                        output.name(),
+                        deliveredAs(TextForms.scanned(output.column().type()))))
                 .toList();
     }
 

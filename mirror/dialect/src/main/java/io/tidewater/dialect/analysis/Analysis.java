@@ -29,6 +29,7 @@ import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.schema.SourceFunction;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -66,6 +67,10 @@ public final class Analysis {
     final ClosedColumns closed = new ClosedColumns();
     final Effects effects = new Effects();
     final TypeQuestions types = new TypeQuestions();
+
+    /** The values that {@code *} leaves out. */
+    final Set<Expr> systemColumns = new HashSet<>();
+
     private final Set<SqlType> columnTypes = new LinkedHashSet<>();
     private final Set<SqlType> typesInViews = new LinkedHashSet<>();
     final ExcludedColumns excluded = new ExcludedColumns();

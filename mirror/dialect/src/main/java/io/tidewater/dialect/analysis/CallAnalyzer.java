@@ -6,6 +6,7 @@ import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.CitextFunctions;
 import io.tidewater.dialect.function.CitextOperands;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Functions;
@@ -85,7 +86,7 @@ final class CallAnalyzer {
             arguments.reversed().stream().skip(1).forEach(expressions::noteDeciding);
         }
         expressions.checkRivals(name.equals("nullif") ? "=" : name, arguments, call.builtIn());
-        if (FOUND_LIKE_OPERATORS.contains(name)) {
+        if (FOUND_LIKE_OPERATORS.contains(name) || CitextFunctions.overloads(name)) {
             arguments.replaceAll(
                     value -> call.builtIn() ? CitextOperands.asText(functions, value) : expressions.operand(value));
         }
@@ -240,7 +241,7 @@ final class CallAnalyzer {
         }
         return overloads.stream()
                 .filter(function -> function.parameters().size() == arguments.size())
-                .reduce((first, later) -> getsTexts(later, arguments) ? later : first)
+                .reduce((first, later) -> suits(later, arguments) ? later : first)
                 .map(function -> {
                     List<Expr> cast = IntStream.range(0, arguments.size())
                             .mapToObj(i -> Casts.explicit(
@@ -255,12 +256,16 @@ final class CallAnalyzer {
                 });
     }
 
-    /** Of the server's overloads, later ones take text in more places. */
-    private static boolean getsTexts(CatalogFunction function, List<Expr> arguments) {
-        return IntStream.range(0, arguments.size())
-                .filter(i -> function.parameters().get(i).kind() == Kind.TEXT)
-                .mapToObj(i -> arguments.get(i).type().kind())
-                .allMatch(kind -> kind.isString() || kind == Kind.UNKNOWN);
+    /** Of the server's overloads, a later one is chosen if it gets a text for each text, and an id for each {@code oid}. */
+    private static boolean suits(CatalogFunction function, List<Expr> arguments) {
+        return IntStream.range(0, arguments.size()).allMatch(i -> {
+            Kind given = arguments.get(i).type().kind();
+            return switch (function.parameters().get(i).kind()) {
+                case TEXT -> given.isString() || given == Kind.UNKNOWN;
+                case OID -> given.isObjectId() || given.isInteger();
+                default -> true;
+            };
+        });
     }
 
     private Expr hosted(String name, List<Expr> arguments) {

@@ -41,14 +41,12 @@ final class CastAnalyzer {
     }
 
     Expr analyze(Node.Cast cast) {
+        return new DomainCasts(expressions).analyze(cast).orElseGet(() -> toOtherType(cast));
+    }
+
+    private Expr toOtherType(Node.Cast cast) {
         TypeName name = cast.type();
-        if (name.name().equals("regproc")) {
-            // The catalogs hold functions by their names.
-            return functions.inline("""
-                CASE WHEN $1::text IN ('0', '-') THEN '-'
-                  WHEN $1::text COLLATE "C" ~ '^[0-9]+$' THEN "#fail"('0A000', 'the name of a function by its id is not supported')
-                  ELSE "#name_part"($1::text, 1) END""", List.of(expressions.analyze(cast.value())));
-        } else if (name.name().equals("unknown") && !name.array() && cast.value() instanceof Node.Text literal) {
+        if (name.name().equals("unknown") && !name.array() && cast.value() instanceof Node.Text literal) {
             return expressions.analyze(literal);
         } else if (!name.fields().isEmpty()) {
             return intervalOfField(cast);

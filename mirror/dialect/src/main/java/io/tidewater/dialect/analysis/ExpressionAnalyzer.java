@@ -236,10 +236,12 @@ final class ExpressionAnalyzer {
             if (qualifier.isEmpty() && scope.names().tables().isEmpty()) {
                 throw new PgException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
             }
-            return analysis.closed.checked(
-                    qualifier.isEmpty()
-                            ? scope.names().columns()
-                            : scope.table(qualifier).columns());
+            List<NamedValue> all = qualifier.isEmpty()
+                    ? scope.names().columns()
+                    : scope.table(qualifier).columns();
+            return analysis.closed.checked(all.stream()
+                    .filter(column -> !analysis.systemColumns.contains(column.value()))
+                    .toList());
         } else if (node instanceof Node.FieldOf(Node row, String field) && field.equals("*")) {
             return fields(row);
         }

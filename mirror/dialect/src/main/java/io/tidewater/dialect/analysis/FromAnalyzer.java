@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.function.ArrayFunctions;
 import io.tidewater.dialect.function.Casts;
@@ -110,6 +111,12 @@ final class FromAnalyzer {
                             it.now().schema(), it.now().name()),
                     () -> analysis.catalog.requireGrant(source.schema(), source.name()));
         }
+        Optional<Relation.Partition> partition = bound.isPresent()
+                ? Optional.empty()
+                : analysis.catalog.partition(source.schema(), source.name(), analysis.readers.reader());
+        if (partition.isPresent()) {
+            return partition(partition.get(), source);
+        }
         Relation relation = bound.map(it ->
                         analysis.catalog.relation(it.now().schema(), it.now().name()))
                 .orElseGet(() -> analysis.catalog.relation(source.schema(), source.name()))
@@ -149,6 +156,36 @@ final class FromAnalyzer {
                 NamedValue.names(columns))));
     }
 
+    private Input partition(Relation.Partition partition, Source.Table source) {
+        Source.Alias alias =
+                source.alias() == null ? new Source.Alias(source.name(), List.of(), List.of()) : source.alias();
+        Input all = table(new Source.Table(
+                null,
+                partition.table().schema(),
+                partition.table().name(),
+                source.only() && !partition.leaf(),
+                alias,
+                source.offset()));
+        FromNamespace.Table visible = all.names().tables().getFirst();
+        List<NamedValue> byOwnNames = Streams.zip(
+                        visible.columns().stream(), visible.fields().stream(), NamedValue::named)
+                .toList();
+        Expr inside = analysis.expressions(Scope.ofDefinition(List.of()).inner(FromNamespace.of("", byOwnNames)))
+                .analyze(Parser.expression(partition.condition()));
+        return new Input(
+                filtered(all.plan(), Core.conjuncts(inside)),
+                FromNamespace.of(new FromNamespace.Table(
+                        source.alias() == null ? partition.schema() : "",
+                        visible.name(),
+                        visible.columns(),
+                        visible.key(),
+                        false,
+                        false,
+                        visible.fields())),
+                all.order(),
+                all.sequence());
+    }
+
     private Input sampled(Source.Sampled source) {
         Input all = table(source.table());
         Expr percent = Coercion.require(
@@ -180,6 +217,9 @@ final class FromAnalyzer {
                     ? TextForms.fromScan(functions, slots.getLast(), column.type())
                     : TextForms.trusted(functions, slots.getLast(), column.declared());
             columns.add(new NamedValue(column.name(), value, column.declared().modifier()));
+            if (table.schema().equals("pg_catalog") && column.name().equals("tableoid")) {
+                analysis.systemColumns.add(value);
+            }
             if (table.primaryKey().contains(column.id())) {
                 key.add(value);
             }
@@ -190,8 +230,18 @@ final class FromAnalyzer {
                 empty ? filtered(all, List.of(Core.not(Core.TRUE))) : all,
                 FromNamespace.of("", columns),
                 List.of(),
-                Sequence.ofTable(key));
+                sequenceOf(table, columns, key));
         return ComputedColumns.add(analysis, table, analysis.policies.visible(table, stored, source.offset()));
+    }
+
+    /** Tools list a table's columns without ORDER BY, since PostgreSQL finds them by an index that has them in order. */
+    private static Sequence sequenceOf(Relation.Table table, List<NamedValue> columns, List<Expr> key) {
+        return table.schema().equals("pg_catalog") && table.name().equals("pg_attribute")
+                ? Sequence.by(Stream.of("attrelid", "attnum")
+                        .map(name -> SortKey.ascending(
+                                FromNamespace.find(columns, name).orElseThrow().value()))
+                        .toList())
+                : Sequence.ofTable(key);
     }
 
     private Input function(Source.Function source, Scope scope) {
@@ -213,6 +263,19 @@ final class FromAnalyzer {
         if (own.isPresent()) {
             Input rows = analysis.inliner.rows(expressions, own.get(), name, source.ordinality());
             return ofFunction(rows, name, source, !own.get().returnsRows() && !source.ordinality());
+        }
+        Optional<String> listed =
+                source.call() instanceof Node.Call call && call.arguments().isEmpty() && !source.ordinality()
+                        ? analysis.catalog.relationOfFunction(call.name())
+                        : Optional.empty();
+        if (listed.isPresent()) {
+            return table(new Source.Table(
+                    null,
+                    "pg_catalog",
+                    listed.get(),
+                    false,
+                    alias == null ? new Source.Alias(name, List.of(), List.of()) : alias,
+                    0));
         }
         List<NamedValue> columns = new ArrayList<>();
         if (source.call() instanceof Node.Call call

@@ -191,10 +191,17 @@ final class PredicateAnalyzer {
             Expr array = array(value.getFirst(), expressions.analyze(test.set()), comparison.isPresent());
             checkRivals(test.operator(), value.getFirst(), Expr.Element.of(array));
             any = comparison.equals(Optional.of(Comparison.EQUAL)) && value.size() == 1
-                    ? Comparisons.inArray(functions, Choices.once(value.getFirst()), array)
+                    ? inArray(Choices.once(value.getFirst()), array)
                     : Comparisons.some(array, element -> decisive.apply(List.of(element)));
         }
         return test.all() ? Core.not(any) : any;
+    }
+
+    private Expr inArray(Expr value, Expr array) {
+        return Comparisons.inArray(
+                functions,
+                CitextOperands.beside(functions, value, Expr.Element.of(array)),
+                Expr.Each.of(array, element -> CitextOperands.beside(functions, element, value)));
     }
 
     private Expr array(Expr value, Expr array, boolean compared) {
@@ -217,8 +224,12 @@ final class PredicateAnalyzer {
             throw new PgException(SqlState.SYNTAX_ERROR, "subquery has too many columns");
         }
         checkRivals(symbol, value, rows.values().getFirst());
+        Expr other = operand(rows.values().getFirst());
         List<Expr> keys = Comparisons.keys(
-                functions, comparison, value, operand(rows.values().getFirst()));
+                functions,
+                comparison,
+                CitextOperands.beside(functions, value, other),
+                CitextOperands.beside(functions, other, value));
         return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
     }
 

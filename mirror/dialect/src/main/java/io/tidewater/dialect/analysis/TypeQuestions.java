@@ -13,6 +13,7 @@ import java.util.Set;
 /** Answers {@code pg_typeof}, unless the type may be one that the mirror has no name for: a domain, or a table's row. */
 final class TypeQuestions {
     private final Set<SqlType> underDomains = new HashSet<>();
+    private final Set<SqlType> castToDomains = new HashSet<>();
     private final Set<Slot> plainColumns = new HashSet<>();
 
     void note(Relation.Attribute column, Slot slot) {
@@ -23,10 +24,16 @@ final class TypeQuestions {
         }
     }
 
+    void noteCastToDomain(SqlType base) {
+        castToDomains.add(base.scalar().plain());
+    }
+
     Expr typeOf(Expr value) {
         SqlType scalar = value.type().scalar().plain();
-        if (underDomains.contains(scalar)
-                && (!plainColumns.containsAll(value.slots()) || value.contains(Expr.Subquery.class::isInstance))) {
+        if (castToDomains.contains(scalar)
+                || (underDomains.contains(scalar)
+                        && (!plainColumns.containsAll(value.slots())
+                                || value.contains(Expr.Subquery.class::isInstance)))) {
             throw PgException.unsupported("pg_typeof of what may be a domain");
         } else if (scalar.is(Kind.RECORD)
                 && scalar.members().stream().anyMatch(field -> !field.name().matches("f\\d+"))) {

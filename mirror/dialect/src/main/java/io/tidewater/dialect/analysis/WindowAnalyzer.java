@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
@@ -30,6 +31,10 @@ final class WindowAnalyzer {
             CASE WHEN $1 = 'Infinity' THEN "#fail"('0A000', 'an infinite RANGE offset is not supported')::float8
                 WHEN $1 = 'NaN' THEN "#fail"('22013', 'invalid preceding or following size in window function')::float8
                 ELSE %s END""".formatted(SIZE);
+
+    private static final String CALENDAR_SIZE = """
+            CASE WHEN date_trunc('month', $1) >= '0' AND date_trunc('day', $1) BETWEEN date_trunc('month', $1) AND $1 THEN $1
+            WHEN "#fail"('0A000', 'a RANGE offset with a negative part is not supported') = '' THEN $1 END""";
 
     private final ExpressionAnalyzer expressions;
     private final Functions functions;
@@ -115,8 +120,30 @@ final class WindowAnalyzer {
         Expr size = frame.unit() == Frame.Unit.RANGE
                 ? distance(offset, order)
                 : Coercion.require(functions, offset, SqlType.INT8, frame.unit().name());
+        Expr checked = functions.inline(size.type().kind().isFloat() ? FLOAT_SIZE : SIZE, List.of(size));
         return new WindowFrame.Bound(
-                bound.side(), functions.inline(size.type().kind().isFloat() ? FLOAT_SIZE : SIZE, List.of(size)));
+                bound.side(),
+                size.type().is(Kind.INTERVAL) && !hasOneLength(size, order.getFirst())
+                        ? lengthAtEachRow(checked, bound.side(), order.getFirst())
+                        : checked);
+    }
+
+    private boolean hasOneLength(Expr offset, SortKey key) {
+        return offset.constant() instanceof Interval span
+                && span.months() == 0
+                && (!key.value().type().is(Kind.TIMESTAMPTZ) || functions.ignoresZone(offset));
+    }
+
+    /** See {@link WindowFrame.Bound#varies}. */
+    private Expr lengthAtEachRow(Expr offset, Node.FrameBound.Side side, SortKey key) {
+        Expr moment = key.value().type().is(Kind.DATE)
+                ? Casts.explicit(functions, key.value(), SqlType.TIMESTAMP)
+                : key.value();
+        String length =
+                (side == Node.FrameBound.Side.PRECEDING) != key.descending() ? "$1 - ($1 - $2)" : "($1 + $2) - $1";
+        return functions.inline(
+                "CASE WHEN isfinite($1) THEN " + length + " ELSE $2 - $2 END",
+                List.of(Choices.once(moment), functions.inline(CALENDAR_SIZE, List.of(offset))));
     }
 
     private Expr distance(Expr offset, List<SortKey> order) {
@@ -131,12 +158,7 @@ final class WindowAnalyzer {
         SqlType wanted =
                 type.kind().isDateTime() ? SqlType.INTERVAL : type.kind().isInteger() ? SqlType.INT8 : type.plain();
         Expr distance = supported ? Coercion.require(functions, offset, wanted, "RANGE") : offset;
-        // Months and local days can reverse the order of two moments, and then the two find different frames.
-        boolean even = !type.kind().isDateTime()
-                || (distance.constant() instanceof Interval span
-                        && span.months() == 0
-                        && (!type.is(Kind.TIMESTAMPTZ) || functions.ignoresZone(distance)));
-        if (!supported || !even || distance.type().isFree()) {
+        if (!supported || distance.type().isFree()) {
             throw PgException.unsupported("RANGE with this offset on type " + type.plain());
         }
         return distance;

@@ -92,7 +92,8 @@ final class AggregateLowering extends PlanMapper {
         return value instanceof Slot ? slots.getOrDefault(value, value) : value.map(child -> substituted(child, slots));
     }
 
-    private Plan.Select withWindows(Plan.Select select) {
+    private Plan.Select withWindows(Plan.Select given) {
+        Plan.Select select = VaryingFrames.steadied(functions, given);
         if (select.expressions().stream().anyMatch(WindowFolds::isNeededBy)) {
             return WindowFolds.apply(functions, select);
         }

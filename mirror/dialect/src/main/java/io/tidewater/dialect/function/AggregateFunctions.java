@@ -41,6 +41,7 @@ final class AggregateFunctions {
         }
         table.aggregate("bool_and every(bool)")
                 .by(site -> unordered(site).aggregate(AggregateFunction.BOOL_AND, SqlType.BOOL, site.at(0)));
+        table.aggregate("any_value(any)").by(AggregateFunctions::anyValue);
         table.aggregate("bool_or(bool)")
                 .by(site -> unordered(site).aggregate(AggregateFunction.BOOL_OR, SqlType.BOOL, site.at(0)));
         for (AggregateFunction function :
@@ -85,6 +86,18 @@ final class AggregateFunctions {
     /** The same call without ORDER BY, which cannot change its result. */
     static Site unordered(Site site) {
         return site.under(site.clauses().ordered(List.of()));
+    }
+
+    /** In an order, PostgreSQL takes the first value that is not null. */
+    private static Expr anyValue(Site site) {
+        Expr value = site.at(0).type().isFree() ? Decimals.free(site.at(0)) : site.at(0);
+        return site.clauses().order().isEmpty()
+                        && site.clauses().window() == null
+                        && !site.clauses().distinct()
+                ? site.aggregate(AggregateFunction.ANY_VALUE, value.type(), value)
+                : site.inline(
+                        "$1[1]",
+                        site.where(Core.not(Core.isNull(Choices.once(value)))).gather("array_agg", value));
     }
 
     private static Expr count(Site site) {

@@ -59,6 +59,9 @@ final class CastFunctions {
                 .java((Interval span) -> Math.floorMod(Intervals.clearOfLimits(span.micros()), Timestamps.DAY));
         table.scalar("#json_to_jsonb(json)").as("$1::text::jsonb");
         table.scalar("#jsonb_to_json(jsonb)").by(site -> Core.relabel(site.at(0), SqlType.JSON));
+        table.scalar("#unless_json_null(jsonb) jsonb")
+                .fast("nullif($0, 'null')")
+                .java((String json) -> json.equals("null") ? null : json);
         table.scalar("#json_scalar(jsonb, text) text")
                 .java((String json, String type) ->
                         JsonValue.parse(json).require(type).json());

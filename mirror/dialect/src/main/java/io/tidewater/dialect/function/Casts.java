@@ -18,6 +18,8 @@ public final class Casts {
     /** Up to here a decimal's digits and its power of ten are both exact as doubles, and so is their quotient. */
     private static final int DOUBLE_DIGITS = 15;
 
+    private static final int JSON_NULL_CASTS_SINCE = 18;
+
     private static final Operation MIDNIGHT = Operation.sql("midnight", unseen("CAST($0 AS TIMESTAMP)"))
             .computedBy(new Same())
             .drifting(Drift.NONE);
@@ -113,7 +115,10 @@ public final class Casts {
         } else if (source.isDateTime() && (target.isDateTime() || (target == Kind.TIME && source != Kind.DATE))) {
             return moment(functions, value, to);
         } else if (source == Kind.JSONB && (target.isNumber() || target == Kind.BOOL)) {
-            Expr scalar = functions.call("#json_scalar", value, Expr.text(target == Kind.BOOL ? "boolean" : "number"));
+            Expr json = functions.catalog().sourceVersion() >= JSON_NULL_CASTS_SINCE
+                    ? functions.call("#unless_json_null", value)
+                    : value;
+            Expr scalar = functions.call("#json_scalar", json, Expr.text(target == Kind.BOOL ? "boolean" : "number"));
             return explicit(
                     functions, TextForms.read(functions, scalar, target == Kind.BOOL ? to : SqlType.NUMERIC), to);
         }

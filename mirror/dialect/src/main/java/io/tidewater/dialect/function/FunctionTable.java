@@ -41,6 +41,7 @@ public final class FunctionTable {
         StatisticalFunctions.define(ALL);
         WindowFunctions.define(ALL);
         SystemFunctions.define(ALL);
+        CatalogNames.define(ALL);
         MissingForms.define(ALL);
     }
 

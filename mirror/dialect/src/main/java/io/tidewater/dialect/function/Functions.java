@@ -47,6 +47,10 @@ public final class Functions {
 
     /** @throws PgException 0A000 if the table has no such name, 42883 or 42725 if no one overload fits */
     public Resolved resolve(String name, List<Expr> arguments) {
+        return CitextFunctions.resolve(this, name, arguments).orElseGet(() -> resolveBuiltIn(name, arguments));
+    }
+
+    private Resolved resolveBuiltIn(String name, List<Expr> arguments) {
         ConventionRules.checkCall(conventions, name, arguments);
         List<SqlType> types = arguments.stream().map(Expr::type).toList();
         Overload overload = Resolution.choose(name, FunctionTable.overloads(name), types);

@@ -120,7 +120,7 @@ final class Resolution {
         return Coercion.findCommon(CitextOperands.besideText(elements)).filter(type -> !type.is(Kind.ARRAY));
     }
 
-    private static boolean fits(Overload overload, List<SqlType> types) {
+    static boolean fits(Overload overload, List<SqlType> types) {
         return overload.takes(types.size())
                 && count(overload, types, Resolution::accepts) == types.size()
                 && element(overload, types).isPresent();

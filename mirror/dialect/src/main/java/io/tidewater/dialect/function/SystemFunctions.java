@@ -120,7 +120,17 @@ final class SystemFunctions {
             Object given = givenId(name);
             return given != null ? given : CatalogIds.BY_NAME.get(name.replaceFirst("^pg_catalog\\.", ""));
         });
-        table.scalar("to_regclass(text)").as("""
+        // An id that is known before the query runs tells the catalog's scans which relation is meant.
+        table.scalar("to_regclass(text)")
+                .by(site -> site.inline(
+                        site.at(0).isKnownEarly()
+                                        && !site.functions()
+                                                .catalog()
+                                                .functions("#relation_id")
+                                                .isEmpty()
+                                ? "\"#relation_id\"(coalesce(\"#name_part\"($1, 2), ''), \"#name_part\"($1, 1))::regclass"
+                                : "\"#find_relation\"($1)"));
+        table.scalar("#find_relation(text)").as("""
                 (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
                  WHERE c.relname = "#name_part"($1, 1)
                    AND (n.nspname = "#name_part"($1, 2) OR "#name_part"($1, 2) IS NULL AND pg_table_is_visible(c.oid))
@@ -165,8 +175,7 @@ final class SystemFunctions {
         table.scalar("#read_regtype(text)").by(site -> {
             Expr given = site.call("#given_id", site.at(0));
             return given.constant() != null ? given : site.inline("""
-        coalesce($2, to_regtype(CASE WHEN $2 IS NULL THEN $1 END)::oid,
-            "#fail"('42704', 'type "' || $1 || '" does not exist')::oid)""", site.at(0), given);
+        "#known_id"(coalesce($2, to_regtype(CASE WHEN $2 IS NULL THEN $1 END)::oid), '42704', 'type "' || $1 || '" does not exist')""", site.at(0), given);
         });
         table.scalar("#print_regtype(regtype)").as("coalesce(nullif(format_type($1, NULL), '???'), $1::oid::text)");
     }

@@ -39,6 +39,9 @@ public final class TextForms {
 
     /** The type in which a scan delivers a column. */
     public static SqlType scanned(SqlType type) {
+        if (type.kind().isObjectId()) {
+            return SqlType.OID;
+        }
         return type.travelsAsText() && !type.engineName().equals("VARCHAR") ? SqlType.TEXT : type;
     }
 
@@ -57,8 +60,9 @@ public final class TextForms {
         } else if (slot.type().equals(type)) {
             return slot;
         }
-        Expr value = type.kind().isObjectId() ? read(functions, slot, type) : trusted(functions, slot, type);
-        return Call.of(DECODED, type, value, slot);
+        return type.kind().isObjectId()
+                ? Core.relabel(slot, type)
+                : Call.of(DECODED, type, trusted(functions, slot, type), slot);
     }
 
     /** A column, as the engine hands it to the server. */
@@ -108,7 +112,8 @@ public final class TextForms {
         return switch (type.kind()) {
             case TEXT, VARCHAR, BPCHAR -> Core.relabel(text, type);
             case ENUM -> EnumFunctions.read(functions, text, type);
-            case REGCLASS, REGTYPE, REGNAMESPACE -> Core.relabel(functions.call("#read_" + type, text), type);
+            case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC, REGPROCEDURE, REGROLE ->
+                Core.relabel(functions.call("#read_" + type, text), type);
             case ARRAY ->
                 elements(
                         functions,
@@ -142,7 +147,7 @@ public final class TextForms {
             return text;
         }
         return switch (type.kind()) {
-            case REGCLASS, REGTYPE, REGNAMESPACE -> functions.call("#plain_id", text);
+            case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC, REGPROCEDURE, REGROLE -> functions.call("#plain_id", text);
             case OPAQUE ->
                 type.identity() instanceof PrintedType printed
                                 && printed.bounds()
@@ -193,7 +198,8 @@ public final class TextForms {
         }
         return switch (type.kind()) {
             case NUMERIC -> functions.call("#print", Decimals.free(value));
-            case REGCLASS, REGTYPE, REGNAMESPACE -> functions.call("#print_" + type, value);
+            case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC, REGPROCEDURE, REGROLE ->
+                functions.call("#print_" + type, value);
             case ARRAY -> {
                 Expr texts = Core.relabel(
                         Expr.Each.of(

@@ -24,6 +24,8 @@ final class TimeOperators {
     private TimeOperators() {}
 
     static void define(FunctionTable table) {
+        table.scalar("timezone(timestamptz)").as("$1::timestamp");
+        table.scalar("timezone(timestamp)").as("$1::timestamptz");
         table.scalar("#to_local(timestamptz, text) timestamp")
                 .drifting(MAX_OFFSET, MAX_OFFSET)
                 .javaOfAll(OfLong.from(a -> Timestamps.clock(a.text(1))::toLocal));

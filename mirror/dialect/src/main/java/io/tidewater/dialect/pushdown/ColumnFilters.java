@@ -43,6 +43,7 @@ record ColumnFilters(int id, SqlType type) {
                     INT2,
                     INT4,
                     INT8,
+                    OID,
                     FLOAT4,
                     FLOAT8,
                     DATE,
@@ -134,7 +135,7 @@ record ColumnFilters(int id, SqlType type) {
         return switch (type.kind()) {
             case BOOL -> exactly((Boolean) value ? 1 : 0);
             case FLOAT4, FLOAT8 -> exactly(Double.doubleToLongBits((Double) value));
-            case TIMESTAMP, TIMESTAMPTZ -> exactly((Long) value);
+            case OID, TIMESTAMP, TIMESTAMPTZ -> exactly((Long) value);
             case DATE -> day((Long) value);
             case INT2, INT4, INT8, NUMERIC ->
                 unscaled(value instanceof Long whole ? BigDecimal.valueOf(whole) : (BigDecimal) value);

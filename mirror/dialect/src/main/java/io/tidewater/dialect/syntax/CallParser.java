@@ -42,9 +42,31 @@ final class CallParser {
                     "xmlroot",
                     "xmlserialize",
                     "xmltable" -> throw in().unsupported(Ascii.toUpperCase(name));
+            case "json",
+                    "json_array",
+                    "json_arrayagg",
+                    "json_exists",
+                    "json_object",
+                    "json_objectagg",
+                    "json_query",
+                    "json_scalar",
+                    "json_serialize",
+                    "json_table",
+                    "json_value" -> sqlJson(name, offset);
             case "trim" -> parser.inParentheses(() -> trim(offset));
             default -> ordinary(name, offset);
         };
+    }
+
+    /** From version 16 these have a syntax of their own. Before that, the source may have ordinary functions of their names. */
+    private Node sqlJson(String name, int offset) {
+        try {
+            return ordinary(name, offset);
+        } catch (PgException e) {
+            throw e.state() == SqlState.SYNTAX_ERROR
+                    ? PgException.unsupported(Ascii.toUpperCase(name)).at(offset)
+                    : e;
+        }
     }
 
     private Node extract(int offset) {

@@ -113,7 +113,7 @@ final class OperatorParser {
             case "between", "in", "like", "ilike", "overlaps" -> Level.PATTERN;
             case "similar" -> next.isKeyword("to") ? Level.PATTERN : null;
             case "operator" -> next.isSymbol("(") ? Level.OTHER : null;
-            case "at" -> next.isKeyword("time") ? Level.ZONE : null;
+            case "at" -> next.isKeyword("time") || next.isKeyword("local") ? Level.ZONE : null;
             case "collate" -> Level.COLLATE;
             default -> null;
         };
@@ -125,6 +125,9 @@ final class OperatorParser {
             case IS -> test(left);
             case PATTERN -> pattern(left, in().acceptKeyword("not"), offset);
             case ZONE -> {
+                if (in().acceptKeywords("at", "local")) {
+                    yield Node.Call.of("timezone", offset, left);
+                }
                 in().expectKeywords("at", "time", "zone");
                 yield Node.Call.of("timezone", offset, atLeast(Level.COLLATE), left);
             }

@@ -23,6 +23,9 @@ public enum Kind {
     REGCLASS(PrintedType.REGCLASS, "BIGINT"),
     REGTYPE(PrintedType.REGTYPE, "BIGINT"),
     REGNAMESPACE(PrintedType.REGNAMESPACE, "BIGINT"),
+    REGPROC(PrintedType.REGPROC, "BIGINT"),
+    REGPROCEDURE(PrintedType.REGPROCEDURE, "BIGINT"),
+    REGROLE(PrintedType.REGROLE, "BIGINT"),
     TEXT(PgType.TEXT, "VARCHAR"),
     VARCHAR(PgType.VARCHAR, "VARCHAR"),
     BPCHAR(PgType.BPCHAR, "VARCHAR"),
@@ -91,7 +94,7 @@ public enum Kind {
     }
 
     public boolean isObjectId() {
-        return this == OID || this == REGCLASS || this == REGTYPE || this == REGNAMESPACE;
+        return compareTo(OID) >= 0 && compareTo(REGROLE) <= 0;
     }
 
     public boolean isString() {

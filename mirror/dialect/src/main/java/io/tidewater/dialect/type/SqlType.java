@@ -186,7 +186,7 @@ public record SqlType(
     /** Whether scans deliver, and results carry, this type as PostgreSQL's text for it. */
     public boolean travelsAsText() {
         return switch (kind) {
-            case TIME, INTERVAL, ARRAY, RECORD, REGCLASS, REGTYPE, REGNAMESPACE -> true;
+            case TIME, INTERVAL, ARRAY, RECORD, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC, REGPROCEDURE, REGROLE -> true;
             default -> engineName().equals("VARCHAR");
         };
     }

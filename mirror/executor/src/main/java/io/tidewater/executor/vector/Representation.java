@@ -30,7 +30,19 @@ public enum Representation {
 
     public static Representation of(SqlType type) {
         return switch (type.kind()) {
-            case INT2, INT4, INT8, OID, REGCLASS, REGTYPE, REGNAMESPACE, TIME, TIMESTAMP, TIMESTAMPTZ -> INTEGER;
+            case INT2,
+                    INT4,
+                    INT8,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGNAMESPACE,
+                    REGPROC,
+                    REGPROCEDURE,
+                    REGROLE,
+                    TIME,
+                    TIMESTAMP,
+                    TIMESTAMPTZ -> INTEGER;
             case BOOL -> BOOLEAN;
             case DATE -> DATE;
             case FLOAT4, FLOAT8 -> FLOAT;

@@ -2,6 +2,7 @@ package io.tidewater.executor.window;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.plan.WindowFrame;
 import io.tidewater.dialect.syntax.Node.Frame.Unit;
 import io.tidewater.dialect.syntax.Node.FrameBound.Side;
 import io.tidewater.dialect.value.Intervals;
@@ -15,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where each row's frame starts, or the place before which it ends. Neither ever moves back from one row to the next. */
@@ -40,8 +42,9 @@ final class FrameEdge {
         edges = new int[sorted.size()];
     }
 
-    /** @param offsets for each row the bound's offset, if it has one. As in PostgreSQL, one holds for a whole partition. */
-    static int[] find(SortedRows sorted, Unit unit, Side side, @Nullable Vector offsets, boolean isEnd) {
+    /** @param offsets for each row the bound's offset, if it has one. Unless it varies, one holds for a whole partition. */
+    static int[] find(SortedRows sorted, Unit unit, WindowFrame.Bound bound, @Nullable Vector offsets, boolean isEnd) {
+        Side side = bound.side();
         var edge = new FrameEdge(sorted, side == Side.PRECEDING, isEnd);
         for (int partition = 0; partition < sorted.partitions(); partition++) {
             int from = sorted.partitionStarts[partition];
@@ -54,7 +57,8 @@ final class FrameEdge {
             } else if (unit == Unit.GROUPS || offsets == null) {
                 edge.byPeers(from, to, (Long) offset);
             } else {
-                edge.byDistance(from, to, offset);
+                edge.byDistance(
+                        from, to, bound.varies() ? row -> Objects.requireNonNull(offsets.get(row)) : _ -> offset);
             }
         }
         return edge.edges;
@@ -80,25 +84,36 @@ final class FrameEdge {
         }
     }
 
-    private void byDistance(int from, int to, Object offset) {
+    private void byDistance(int from, int to, IntFunction<Object> offsetOfRow) {
         Vector keys = sorted.keys.getFirst();
-        SortKey order = sorted.order.getFirst();
-        Distance distance = distance(keys, offset, preceding != order.descending());
-        int direction = order.descending() ? -1 : 1;
+        boolean subtracted = preceding != sorted.order.getFirst().descending();
+        Object offset = offsetOfRow.apply(sorted.rows[from]);
+        Distance distance = distance(keys, offset, subtracted);
         int edge = from;
         for (int place = from; place < to; place++) {
             int current = sorted.rows[place];
-            for (; edge < to; edge++) {
-                int row = sorted.rows[edge];
-                int beyond = keys.isNull(row) || keys.isNull(current)
-                        ? keys.compare(row, keys, current, order.descending(), order.nullsFirst())
-                        : direction * distance.compare(row, current);
-                if (beyond >= past) {
-                    break;
+            if (!offset.equals(offsetOfRow.apply(current))) {
+                offset = offsetOfRow.apply(current);
+                distance = distance(keys, offset, subtracted);
+                if (past == 1 && edge > from && isAtEdge(sorted.rows[edge - 1], current, distance)) {
+                    throw WindowFrame.endMovesBack();
                 }
+            }
+            while (edge < to && !isAtEdge(sorted.rows[edge], current, distance)) {
+                edge++;
             }
             edges[place] = edge;
         }
+    }
+
+    /** Whether a row is at the current row's edge, or after it. */
+    private boolean isAtEdge(int row, int current, Distance distance) {
+        Vector keys = sorted.keys.getFirst();
+        SortKey order = sorted.order.getFirst();
+        int beyond = keys.isNull(row) || keys.isNull(current)
+                ? keys.compare(row, keys, current, order.descending(), order.nullsFirst())
+                : (order.descending() ? -1 : 1) * distance.compare(row, current);
+        return beyond >= past;
     }
 
     private static Distance distance(Vector keys, Object offset, boolean subtracted) {

@@ -20,17 +20,9 @@ final class RowFrames {
     /** @param offsets the values of the frame's {@link WindowFrame#offsets} */
     RowFrames(SortedRows sorted, WindowFrame frame, List<Vector> offsets) {
         int[] start = FrameEdge.find(
-                sorted,
-                frame.unit(),
-                frame.start().side(),
-                frame.start().offset() == null ? null : offsets.getFirst(),
-                false);
+                sorted, frame.unit(), frame.start(), frame.start().offset() == null ? null : offsets.getFirst(), false);
         int[] end = FrameEdge.find(
-                sorted,
-                frame.unit(),
-                frame.end().side(),
-                frame.end().offset() == null ? null : offsets.getLast(),
-                true);
+                sorted, frame.unit(), frame.end(), frame.end().offset() == null ? null : offsets.getLast(), true);
         int size = sorted.size();
         for (int place = 0; place < size; place++) {
             end[place] = Math.max(start[place], end[place]);

@@ -69,6 +69,30 @@ public final class EncodedValues implements Values {
         lengths[index] = length;
     }
 
+    /** Converts the values that have been set, which are in a client's encoding. */
+    public void convertFrom(ClientEncoding encoding) {
+        if (encoding.isUtf8()) {
+            return;
+        }
+        var converted = new Buffer(0);
+        for (int i = 0; i < size; i++) {
+            if (isNull(i)) {
+                continue;
+            }
+            int start = converted.size();
+            int end = offsets[i] + lengths[i];
+            if (encoding.affects(bytes, offsets[i], end)
+                    && (!binary[i] || encoding.convertsBinary(type(i), printed.get(i)))) {
+                converted.putText(encoding.decode(bytes, offsets[i], end));
+            } else {
+                converted.put(bytes, offsets[i], lengths[i]);
+            }
+            offsets[i] = start;
+            lengths[i] = converted.size() - start;
+        }
+        bytes = converted.array();
+    }
+
     @Override
     public int size() {
         return size;

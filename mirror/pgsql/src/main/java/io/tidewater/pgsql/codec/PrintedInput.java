@@ -35,8 +35,12 @@ final class PrintedInput {
         String text = switch (type) {
             case UserType user
             when user.isEnum() || user.typeName().equals("citext") -> value(PgType.TEXT, in, in.remaining());
-            case PrintedType.REGCLASS, PrintedType.REGTYPE, PrintedType.REGNAMESPACE ->
-                Integer.toUnsignedString(in.getInt());
+            case PrintedType.REGCLASS,
+                    PrintedType.REGTYPE,
+                    PrintedType.REGNAMESPACE,
+                    PrintedType.REGPROC,
+                    PrintedType.REGPROCEDURE,
+                    PrintedType.REGROLE -> Integer.toUnsignedString(in.getInt());
             case PrintedType.INET, PrintedType.CIDR -> network(type, in);
             case PrintedType own
             when own.bounds().isPresent() -> range(own.bounds().orElseThrow(), in);

@@ -3,6 +3,7 @@ package io.tidewater.pgsql.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.codec.RowEncoder;
 import io.tidewater.pgsql.type.Field;
 import java.time.ZoneId;
@@ -19,11 +20,14 @@ public final class CopyWriter extends RowEncoder {
     private final byte[] nullText;
     private final boolean[] forceQuote;
     private final boolean[] special = new boolean[256];
+    private final ClientEncoding encoding;
+    private int lineStart;
 
-    public CopyWriter(List<Field> fields, CopyOptions options, ZoneId zone, Buffer out) {
+    public CopyWriter(List<Field> fields, CopyOptions options, ZoneId zone, ClientEncoding encoding, Buffer out) {
         super(fields, new boolean[fields.size()], zone, out);
         this.options = options;
         this.fields = fields;
+        this.encoding = encoding;
         this.nullText = options.nullText().getBytes(UTF_8);
         this.forceQuote = CopyOptions.selected(options.forceQuote(), fields);
         (options.csv() ? "\r\n" + (char) options.quote() : CONTROLS + "\\")
@@ -34,18 +38,27 @@ public final class CopyWriter extends RowEncoder {
 
     /** Writes the line of column names. */
     public void writeHeader() {
+        lineStart = out.size();
         for (int i = 0; i < fields.size(); i++) {
             beforeCell(i);
             int start = out.size();
             out.putText(fields.get(i).name());
             protect(start, false);
         }
+        encoding.encodeFrom(lineStart, out);
         out.put('\n');
+    }
+
+    @Override
+    public void beginRow() {
+        super.beginRow();
+        lineStart = out.size();
     }
 
     @Override
     public void endRow() {
         super.endRow();
+        encoding.encodeFrom(lineStart, out);
         out.put('\n');
     }
 

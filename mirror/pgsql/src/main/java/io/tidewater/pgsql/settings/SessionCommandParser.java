@@ -3,6 +3,8 @@ package io.tidewater.pgsql.settings;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
@@ -12,9 +14,11 @@ import io.tidewater.pgsql.settings.SessionCommand.ModeChange;
 import io.tidewater.pgsql.settings.TransactionMode.Isolation;
 import io.tidewater.pgsql.type.PgType;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,8 +163,7 @@ final class SessionCommandParser {
             if (tokens.acceptKeyword("local")) {
                 return new SessionCommand.Assign("SET", name, null, local);
             } else if (tokens.peekKeyword("interval")) {
-                throw tokens.unsupported("SET TIME ZONE INTERVAL")
-                        .withHint("Give the zone's name, or its offset in hours.");
+                return new SessionCommand.Assign("SET", name, hoursOfInterval(), local);
             }
         } else if (tokens.acceptKeyword("names")) {
             name = "client_encoding";
@@ -178,6 +181,24 @@ final class SessionCommandParser {
                 : String.join(
                         ", ", tokens.commaSeparated(() -> listsNames ? Quoting.identifierIfNeeded(value()) : value()));
         return assignment(name, value, local);
+    }
+
+    private String hoursOfInterval() {
+        tokens.expectKeyword("interval");
+        String text = tokens.expectString();
+        List<String> fields = TypeName.intervalFields(tokens);
+        if (fields.equals(List.of("hour")) && text.matches("[+-]?\\d\\d?")) {
+            return text;
+        }
+        if ((fields.isEmpty() || (fields.equals(List.of("hour", "minute")) && text.contains(":")))
+                && Interval.parse(text) instanceof Interval(int months, int days, long micros)
+                && months == 0
+                && days == 0
+                && micros % TimeUnit.MINUTES.toMicros(1) == 0) {
+            return String.format(Locale.ROOT, "%.4f", (double) micros / TimeUnit.HOURS.toMicros(1));
+        }
+        throw PgException.unsupported("this interval as a time zone")
+                .withHint("Give hours and minutes, as in '+05:30'.");
     }
 
     private static boolean namesRole(Token token) {

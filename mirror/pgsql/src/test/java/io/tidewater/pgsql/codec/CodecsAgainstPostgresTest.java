@@ -243,7 +243,8 @@ class CodecsAgainstPostgresTest {
 
     private String recopied(List<Field> fields, String inOptions, String outOptions, byte[] data) {
         var out = new Buffer(64);
-        var writer = new CopyWriter(fields, CopyOptions.parse(TokenCursor.of(outOptions)), zone, out);
+        var writer =
+                new CopyWriter(fields, CopyOptions.parse(TokenCursor.of(outOptions)), zone, ClientEncoding.UTF8, out);
         if (outOptions.contains("header")) {
             writer.writeHeader();
         }

@@ -4,11 +4,13 @@ import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.settings.SessionSettings;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ final class ConnectedClient implements Client {
     private final Runnable watchDeadlines;
     private final Thread thread = Thread.currentThread();
     private long lastSeenNanos;
+    private ClientEncoding encoding = ClientEncoding.UTF8;
     private @Nullable Transaction transaction;
     private UnaryOperator<String> shown;
 
@@ -56,11 +59,21 @@ final class ConnectedClient implements Client {
         this.in = in;
         this.out = out;
         this.shown = settings::get;
+        in.follow(this::encoding);
+        out.follow(this::encoding);
     }
 
     void attach(Transaction current, UnaryOperator<String> show) {
         shown = show;
         transaction = current;
+    }
+
+    ClientEncoding encoding() {
+        String name = Objects.requireNonNull(settings.state().values().get("client_encoding"));
+        if (!encoding.name().equals(name)) {
+            encoding = ClientEncoding.named(name);
+        }
+        return encoding;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidewater.pgwire.server;
 
 import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.codec.RowEncoder;
 import io.tidewater.pgsql.type.Field;
 import java.time.ZoneId;
@@ -8,17 +9,21 @@ import java.util.List;
 
 /** Writes the body of a DataRow message: a count, then each cell behind its length. */
 final class DataRowWriter extends RowEncoder {
-    private final int columns;
+    private final List<Field> fields;
+    private final boolean[] binary;
+    private final ClientEncoding encoding;
 
-    DataRowWriter(List<Field> fields, boolean[] binary, ZoneId zone, Buffer out) {
+    DataRowWriter(List<Field> fields, boolean[] binary, ZoneId zone, ClientEncoding encoding, Buffer out) {
         super(fields, binary, zone, out);
-        this.columns = fields.size();
+        this.fields = fields;
+        this.binary = binary;
+        this.encoding = encoding;
     }
 
     @Override
     public void beginRow() {
         super.beginRow();
-        out.putShort(columns);
+        out.putShort(fields.size());
     }
 
     @Override
@@ -28,6 +33,13 @@ final class DataRowWriter extends RowEncoder {
 
     @Override
     protected void afterCell(int index, int start) {
+        if (encoding.affects(out.array(), start, out.size())
+                && (!binary[index]
+                        || encoding.convertsBinary(
+                                fields.get(index).type().base(),
+                                fields.get(index).printed()))) {
+            encoding.encodeFrom(start, out);
+        }
         out.setInt(start - 4, out.size() - start);
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.pgwire.server;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.codec.Codecs;
 import io.tidewater.pgsql.codec.EncodedValues;
 import io.tidewater.pgsql.lexer.Token;
@@ -108,7 +109,7 @@ final class ExecuteStatement implements Statement {
     private @Nullable String onlyValue(Statement select) {
         var cells = new Buffer(0);
         var row = new DataRowWriter(
-                select.fields(), new boolean[1], client.settings().zone(), cells);
+                select.fields(), new boolean[1], client.settings().zone(), ClientEncoding.UTF8, cells);
         try (var rows = (Result.Rows) select.execute(new EncodedValues())) {
             boolean any = rows.next(row);
             int length = any ? Buffer.intAt(cells.array(), 0) : -1;

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.codec.Strings;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketTimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class MessageReader {
     final MemoryBudget.Account memory;
     private byte[] window = new byte[FIRST_WINDOW_BYTES];
     private InputStream in;
+    private Supplier<ClientEncoding> encoding = () -> ClientEncoding.UTF8;
     private int windowAt;
     private int windowEnd;
     private int maxBytes = MAX_UNAUTHENTICATED_BYTES;
@@ -52,6 +55,15 @@ final class MessageReader {
             throw new FatalException(SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
         }
         in = encrypted;
+    }
+
+    ClientEncoding encoding() {
+        return encoding.get();
+    }
+
+    /** @param current gives the client's encoding, which any statement may change */
+    void follow(Supplier<ClientEncoding> current) {
+        encoding = current;
     }
 
     void allowLargeMessages() {
@@ -218,6 +230,9 @@ final class MessageReader {
 
     String readText(int length) {
         int start = skip(length);
+        if (encoding().affects(body, start, at)) {
+            return encoding().decode(body, start, at);
+        }
         Strings.checkUtf8(body, start, at);
         return length == 0 ? "" : new String(body, start, length, UTF_8);
     }

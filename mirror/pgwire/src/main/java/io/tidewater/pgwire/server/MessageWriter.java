@@ -2,10 +2,12 @@ package io.tidewater.pgwire.server;
 
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.type.Field;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers the server's messages. They leave on {@link #flush}, or when enough have gathered. */
@@ -25,6 +27,7 @@ final class MessageWriter {
     private final Buffer asides = new Buffer(256);
 
     private OutputStream out;
+    private Supplier<ClientEncoding> encoding = () -> ClientEncoding.UTF8;
     private int unfinished = -1;
 
     MessageWriter(OutputStream out) {
@@ -39,6 +42,11 @@ final class MessageWriter {
     void sendEncoded(Buffer messages) throws IOException {
         flush();
         out.write(messages.array(), 0, messages.size());
+    }
+
+    /** @param current gives the client's encoding, which any statement may change */
+    void follow(Supplier<ClientEncoding> current) {
+        encoding = current;
     }
 
     void switchTo(OutputStream encrypted) {
@@ -182,7 +190,7 @@ final class MessageWriter {
         }
     }
 
-    private static void putReport(Buffer to, char type, String severity, PgException report) {
+    private void putReport(Buffer to, char type, String severity, PgException report) {
         int start = open(to, type);
         putField(to, 'S', severity);
         putField(to, 'V', severity);
@@ -197,15 +205,15 @@ final class MessageWriter {
         close(to, start);
     }
 
-    private static void putField(Buffer to, char code, @Nullable String value) {
+    private void putField(Buffer to, char code, @Nullable String value) {
         if (value != null) {
             to.put(code);
             putString(to, value);
         }
     }
 
-    private static void putString(Buffer to, String text) {
-        to.putText(text.replace('\0', '?'));
+    private void putString(Buffer to, String text) {
+        to.put(text.replace('\0', '?').getBytes(encoding.get().charset()));
         to.put(0);
     }
 

@@ -69,6 +69,7 @@ final class Portal {
             int offset = in.skip(length == -1 ? 0 : length) - shift;
             parameters.set(i, types.get(i), isBinary(bytes, codes, formatCount, i, count), offset, length);
         }
+        parameters.convertFrom(in.encoding());
         readResultFormats(in);
         prepared = statement;
     }

@@ -3,6 +3,7 @@ package io.tidewater.pgwire.server;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.copy.CopyOptions;
 import io.tidewater.pgsql.copy.CopyReader;
 import io.tidewater.pgsql.copy.CopyWriter;
@@ -125,8 +126,12 @@ final class PortalRunner {
 
     private Result.@Nullable Done select(Portal portal, Result.Rows rows, long limit) throws IOException {
         ZoneId zone = client.settings().zone();
+        ClientEncoding encoding = client.encoding();
         long sent = new RowSender(
-                        client, out, 'D', to -> new DataRowWriter(portal.fields(), portal.binaryColumns(), zone, to))
+                        client,
+                        out,
+                        'D',
+                        to -> new DataRowWriter(portal.fields(), portal.binaryColumns(), zone, encoding, to))
                 .send(rows, limit);
         if (sent == limit) {
             out.send(MessageWriter.PORTAL_SUSPENDED);
@@ -137,7 +142,8 @@ final class PortalRunner {
 
     private Result.Done copyOut(Result.CopyOut copy) throws IOException {
         ZoneId zone = client.settings().zone();
-        Function<Buffer, CopyWriter> writers = to -> new CopyWriter(copy.fields(), copy.options(), zone, to);
+        ClientEncoding encoding = client.encoding();
+        Function<Buffer, CopyWriter> writers = to -> new CopyWriter(copy.fields(), copy.options(), zone, encoding, to);
         out.copyResponse('H', copy.fields().size(), false);
         if (copy.options().header() != CopyOptions.Header.NONE) {
             out.begin('d');
@@ -155,7 +161,9 @@ final class PortalRunner {
         boolean[] binary = new boolean[copy.fields().size()];
         Arrays.fill(binary, true);
         ZoneId zone = client.settings().zone();
-        var sender = new RowSender(client, out, 'd', to -> new DataRowWriter(copy.fields(), binary, zone, to));
+        ClientEncoding encoding = client.encoding();
+        var sender =
+                new RowSender(client, out, 'd', to -> new DataRowWriter(copy.fields(), binary, zone, encoding, to));
         out.copyResponse('H', binary.length, true);
         long sent = sender.send(copy.rows(), 1, BINARY_COPY_HEADER);
         sent += sent == 0 ? 0 : sender.send(copy.rows(), Long.MAX_VALUE);

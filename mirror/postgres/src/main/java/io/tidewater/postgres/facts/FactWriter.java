@@ -39,6 +39,8 @@ public final class FactWriter {
                 PolledFact.comments(),
                 PolledFact.foreignKeys(),
                 PolledFact.domains(),
+                PolledFact.domainTypes(),
+                PolledFact.unmirroredKinds(),
                 PolledFact.types(),
                 routines.fact(),
                 new UsedCollations(links, published),

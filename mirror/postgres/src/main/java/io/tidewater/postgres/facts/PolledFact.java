@@ -6,9 +6,11 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.ForeignKey;
+import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceType;
+import io.tidewater.table.schema.UnmirroredKinds;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -87,6 +89,43 @@ final class PolledFact implements Fact {
                   FROM unnest(numbers, domains, depths) columns(id, domain, depth)
                   WHERE id NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed))
                 FROM typed WHERE @mirror@.obstacle(attrelid) IS NULL OR @mirror@.mirrors_view(attrelid)""");
+    }
+
+    /** Each {@link SourceDomain}, but for those that only unmirrored columns have, since a check may list excluded values. */
+    static Fact domainTypes() {
+        return new PolledFact(SourceDomain.TOPIC, """
+                WITH uses AS MATERIALIZED (
+                  SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE @mirror@.excludes_anything()
+                    AND atttypid IN (SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype = 'd'))
+                SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(d.typname, '"', '""')), json_build_object(
+                  'base', (SELECT @mirror@.type_name(b, modifier) FROM @mirror@.types_under(d.oid) b WHERE typtype <> 'd'),
+                  'not_null', not_null,
+                  'checks', ARRAY(SELECT json_build_object('name', conname, 'condition', pg_get_expr(conbin, 0)) FROM pg_constraint
+                    WHERE contypid = ANY (line) AND contype = 'c' ORDER BY array_position(line, contypid) DESC, conname),
+                  'obstacle', CASE WHEN collations > 1 THEN 'it has a collation of its own' ELSE (
+                    SELECT 'a check uses the source''s own ' || min(pg_describe_object(refclassid, refobjid, 0))
+                    FROM pg_constraint c JOIN pg_depend ON (classid, objid) = (c.tableoid, c.oid)
+                    WHERE contypid = ANY (line) AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) END)::text
+                FROM (SELECT * FROM pg_type WHERE oid >= 16384 AND typtype = 'd' OFFSET 0) d JOIN pg_namespace n ON n.oid = typnamespace,
+                  LATERAL (SELECT array_agg(oid), max(typtypmod), bool_or(typnotnull), count(DISTINCT typcollation)
+                    FROM @mirror@.types_under(d.oid)) under(line, modifier, not_null, collations)
+                WHERE nspname !~ '^pg_temp' AND (d.oid NOT IN (SELECT atttypid FROM uses) OR EXISTS (SELECT FROM uses
+                  WHERE CASE WHEN atttypid = d.oid THEN @mirror@.obstacle(attrelid) IS NULL
+                    AND attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed) END))""");
+    }
+
+    /** The {@link UnmirroredKinds}. */
+    static Fact unmirroredKinds() {
+        return new PolledFact(UnmirroredKinds.TOPIC, """
+                WITH relations AS MATERIALIZED (
+                  SELECT c.oid, nspname, relname, relkind, (nspname || '.' || relname) COLLATE "default" AS name
+                  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                  WHERE (relkind IN ('m', 'f') OR relkind = 'r' AND relpersistence = 'u') AND NOT relispartition
+                    AND nspname !~ '^tidewater_[0-9a-f]{12}$')
+                SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')),
+                  CASE relkind WHEN 'm' THEN 'a materialized view' WHEN 'f' THEN 'a foreign table' ELSE 'an unlogged table' END
+                FROM relations WHERE @mirror@.excluded_by(oid) IS NULL
+                  AND (name !~ (@mirror@.settings() ->> 'include_tables') OR name ~ (@mirror@.settings() ->> 'exclude_tables')) IS NOT TRUE""");
     }
 
     /** Each {@link SourceType}. */

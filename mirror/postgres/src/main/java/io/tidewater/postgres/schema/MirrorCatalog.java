@@ -21,6 +21,7 @@ import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.SourceZones;
+import io.tidewater.table.schema.TablePartition;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -438,6 +439,7 @@ public final class MirrorCatalog {
     private void redefine(MirroredTable known, MirroredTable now) {
         remove(known);
         put(now);
+        describePartitions(now.source());
         if (!isClosed(now)) {
             states.move(now.id(), openPhase(now));
         }
@@ -488,6 +490,24 @@ public final class MirrorCatalog {
             describedDatabase = true;
             database = now;
             revision++;
+        }
+    }
+
+    private void describePartitions(SourceTable table) {
+        Set<Long> leaves = Set.copyOf(table.leaves());
+        describePartitions(
+                table.oid(),
+                table.partitions().stream()
+                        .flatMap(partition -> partition.published(table, leaves.contains(partition.oid())).stream())
+                        .toList());
+    }
+
+    private void describePartitions(long oid, List<TablePartition> partitions) {
+        String name = TablePartition.attributeName(oid);
+        Optional<String> now =
+                Optional.of(partitions).filter(all -> !all.isEmpty()).map(Json::text);
+        if (!now.equals(database.get(name))) {
+            describeDatabase(database.with(name, now));
         }
     }
 
@@ -605,6 +625,7 @@ public final class MirrorCatalog {
         put(table);
         states.add(table.id(), empty ? Phase.LIVE : Phase.COPYING);
         mirrorWriter.define(table);
+        describePartitions(source);
         predecessor
                 .filter(successions::mayPassOn)
                 .ifPresent(it -> mirrorWriter.succeed(table, it.table(), it.of(table)));
@@ -626,6 +647,7 @@ public final class MirrorCatalog {
     private void drop(MirroredTable table) {
         retire(table);
         states.remove(table.id());
+        describePartitions(table.source().oid(), List.of());
     }
 
     private void retire(MirroredTable table) {

@@ -43,6 +43,20 @@ BEGIN RETURN json_build_object('required', p.pronargs - p.pronargdefaults, 'vari
   FROM @mirror@.function_arguments(p) WHERE mode IN ('i', 'b', 'v') ORDER BY place));
 END $$;
 
+CREATE OR REPLACE FUNCTION @mirror@.declared_type (declared oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN json_build_object('name', format_type(declared, NULL), 'built_in_oid', CASE WHEN declared < 16384 THEN declared::bigint ELSE 0 END,
+  'relation', coalesce((SELECT c.oid::bigint FROM pg_type t JOIN pg_class c ON c.oid = t.typrelid
+    WHERE t.oid = (SELECT coalesce(nullif(typelem, 0), oid) FROM pg_type WHERE oid = declared LIMIT 1) AND relkind <> 'c' LIMIT 1), 0));
+END $$;
+
+-- What the mirror's catalog shows of a function.
+CREATE OR REPLACE FUNCTION @mirror@.function_declaration (p pg_proc) RETURNS json LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN json_build_object('language', (SELECT lanname FROM pg_language WHERE oid = p.prolang LIMIT 1), 'result', @mirror@.declared_type(p.prorettype),
+  'arguments', ARRAY(SELECT json_build_object('name', name, 'mode', mode, 'type', @mirror@.declared_type(type)) FROM @mirror@.function_arguments(p) ORDER BY place),
+  'catalog', json_build_object('prokind', p.prokind, 'provolatile', p.provolatile, 'proparallel', p.proparallel, 'proretset', p.proretset::text,
+    'proisstrict', p.proisstrict::text, 'prosecdef', p.prosecdef::text, 'proleakproof', p.proleakproof::text, 'procost', p.procost::text, 'prorows', p.prorows::text));
+END $$;
+
 -- Why a function cannot be called in the mirror, as far as its declaration tells.
 CREATE OR REPLACE FUNCTION @mirror@.function_obstacle (p pg_proc, extension name) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN coalesce('it belongs to the extension ' || extension, CASE WHEN p.prokind = 'a' THEN 'it is an aggregate' END,
@@ -203,7 +217,7 @@ BEGIN
         WHEN EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_proc'::regclass, target, 'pg_class'::regclass)) THEN body
         ELSE 'printed' END;
       described := json_build_object('oid', target::bigint, 'stamp', own.stamp, 'namespace', own.schema, 'name', (own.p).proname,
-        'signature', @mirror@.function_signature(own.p), 'obstacle', obstacle,
+        'signature', @mirror@.function_signature(own.p), 'obstacle', obstacle, 'declaration', @mirror@.function_declaration(own.p),
         'built_ins', ARRAY(SELECT @mirror@.function_signature(b) FROM pg_proc b
           WHERE proname = (own.p).proname AND oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace ORDER BY oid),
         'sql', CASE WHEN obstacle IS NULL THEN @mirror@.function_sql(own.p) END,

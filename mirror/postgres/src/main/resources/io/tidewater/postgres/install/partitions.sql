@@ -22,6 +22,7 @@ SET
   extra_float_digits = 3
 SET
   bytea_output = 'hex' AS $$
+DECLARE column_names name[] := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
 BEGIN RETURN (
   WITH RECURSIVE tree(oid, parent, numbers, bound, by_columns) AS (
     SELECT root, 0::oid, NULL::smallint[], NULL::text COLLATE "C", @mirror@.partition_columns(root, root)
@@ -29,6 +30,9 @@ BEGIN RETURN (
       CASE WHEN relkind = 'p' THEN @mirror@.partition_columns(root, c.oid) END
     FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid
     WHERE by_columns IS NOT NULL AND NOT inhdetachpending)
-  SELECT coalesce(json_agg(json_build_object('oid', oid::bigint, 'parent', parent::bigint, 'columns', numbers, 'bound', bound) ORDER BY oid), '[]')
+  SELECT coalesce(json_agg(json_build_object('oid', oid::bigint, 'parent', parent::bigint, 'columns', numbers, 'bound', bound,
+    'heading', (SELECT json_build_object('namespace', nspname, 'name', relname, 'own_order', column_names <> ARRAY(
+        SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = tree.oid LIMIT 1)) ORDER BY oid), '[]')
   FROM tree WHERE oid <> root);
 END $$;

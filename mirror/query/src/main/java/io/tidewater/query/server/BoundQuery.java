@@ -6,12 +6,15 @@ import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.RunningQuery;
+import io.tidewater.query.system.SystemRows;
+import io.tidewater.query.system.SystemScans;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -121,13 +124,15 @@ final class BoundQuery {
 
     private List<Scan> planScans() {
         List<Scan> mirrored = requests.isEmpty() ? List.of() : scope.snapshot().scan(requests, running);
-        return plan.translation().scans().stream()
-                .map(scan -> scanFor(scan, mirrored))
-                .toList();
+        List<ScanPlan> all = plan.translation().scans();
+        Map<Integer, SystemRows> system = mirrored.size() == all.size()
+                ? Map.of()
+                : SystemScans.rows(all, scan -> plan.requestIndex(scan.index()) < 0, binding, scope::rowsOf);
+        return all.stream().map(scan -> scanFor(scan, mirrored, system)).toList();
     }
 
-    private Scan scanFor(ScanPlan scan, List<Scan> mirrored) {
-        int request = plan.requestIndex(scan.index());
-        return request >= 0 ? mirrored.get(request) : scope.rowsOf(scan.table()).scan(scan);
+    private Scan scanFor(ScanPlan scan, List<Scan> mirrored, Map<Integer, SystemRows> system) {
+        SystemRows rows = system.get(scan.index());
+        return rows == null ? mirrored.get(plan.requestIndex(scan.index())) : rows.scan(scan);
     }
 }

@@ -22,7 +22,7 @@ sealed interface Command {
 
     record Copy(String query, CopyOptions options) implements Command {}
 
-    record Explain(String query, boolean analyze, boolean verbose) implements Command {}
+    record Explain(String query, boolean analyze, boolean verbose, boolean json) implements Command {}
 
     record Declare(String cursor, boolean withHold, boolean noScroll, String query) implements Command {}
 
@@ -193,12 +193,14 @@ sealed interface Command {
                     && tokens.peek(1).kind() == Token.Kind.WORD
                     && !List.of("select", "with", "values", "table")
                             .contains(tokens.peek(1).text());
+            boolean json = false;
             if (hasOptions) {
                 List<String> enabled = tokens.parenthesized(this::explainOption);
                 analyze = enabled.contains("analyze") || enabled.contains("analyse");
                 verbose = enabled.contains("verbose");
+                json = enabled.contains("format json");
             }
-            return new Explain(query(tokens.sql().length()), analyze, verbose);
+            return new Explain(query(tokens.sql().length()), analyze, verbose, json);
         }
 
         /** The option's name if it is on, and otherwise nothing. */
@@ -207,7 +209,9 @@ sealed interface Command {
             String value = tokens.peekSymbol(",") || tokens.peekSymbol(")")
                     ? "on"
                     : tokens.next().text();
-            if (name.equals("format") && !value.equalsIgnoreCase("text")) {
+            if (name.equals("format") && value.equalsIgnoreCase("json")) {
+                return "format json";
+            } else if (name.equals("format") && !value.equalsIgnoreCase("text")) {
                 throw PgException.unsupported("EXPLAIN in format " + value);
             }
             return List.of("off", "false", "0").contains(value) ? "" : name;

@@ -2,7 +2,6 @@ package io.tidewater.query.server;
 
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;
-import io.tidewater.query.system.CatalogRows;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.table.access.Rights;
 import java.util.function.Supplier;
@@ -22,7 +21,8 @@ final class DumpWarnings {
                 && plan.translation().scans().stream()
                         .anyMatch(scan -> scan.table().name().equals("pg_rewrite"))) {
             sent = true;
-            new CatalogRows(plan.namespace(), rights.get(), SearchPath.EMPTY)
+            plan.namespace()
+                    .catalogRows(rights.get(), SearchPath.EMPTY, true)
                     .leftOutOfDumps()
                     .forEach(warning -> client.notice(SqlState.WARNING, warning));
         }

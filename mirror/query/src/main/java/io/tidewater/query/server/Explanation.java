@@ -2,6 +2,8 @@ package io.tidewater.query.server;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.base.Json;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
@@ -19,12 +21,12 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to EXPLAIN: for each table, what was pushed down to its scan and what that let it skip. */
 final class Explanation {
-    static final List<Field> FIELDS = List.of(Field.of("QUERY PLAN", PgType.TEXT));
 
     record Measured(long rows, Duration time) {}
 
@@ -35,9 +37,40 @@ final class Explanation {
         this.query = query;
     }
 
+    static List<Field> fields(Command.Explain options) {
+        return List.of(Field.of("QUERY PLAN", options.json() ? PgType.JSON : PgType.TEXT));
+    }
+
+    /** One node in PostgreSQL's form, which holds the lines of the text. */
+    private String asJson(@Nullable Measured measured) {
+        RoughCost.Estimate estimate = RoughCost.of(query);
+        var plan = ImmutableMap.of(
+                "Node Type",
+                "Result",
+                "Startup Cost",
+                0,
+                "Total Cost",
+                estimate.cost(),
+                "Plan Rows",
+                estimate.rows(),
+                "Plan Width",
+                estimate.width(),
+                "Details",
+                lines);
+        return Json.text(List.of(
+                measured == null
+                        ? Map.of("Plan", plan)
+                        : ImmutableMap.of(
+                                "Plan", plan, "Execution Time", measured.time().toNanos() / 1e6)));
+    }
+
     /** @param measured null unless the query was run */
     static Result.Rows of(
-            BoundQuery query, String database, Router.Description route, boolean verbose, @Nullable Measured measured) {
+            BoundQuery query,
+            String database,
+            Router.Description route,
+            Command.Explain options,
+            @Nullable Measured measured) {
         var explanation = new Explanation(query);
         Snapshot snapshot = query.scope().snapshotIfRead();
         String read = snapshot == null
@@ -51,7 +84,7 @@ final class Explanation {
             explanation.add("Route: " + route.route());
             explanation.add("Maintained: " + route.maintained());
         }
-        if (verbose) {
+        if (options.verbose()) {
             explanation.add("Shared as: " + query.plan().sql().strip());
             query.plan().partForDuckDb().ifPresent(part -> explanation.add("Java cannot run: " + part));
             explanation.add("Engine SQL: " + query.plan().translation().sql());
@@ -61,7 +94,8 @@ final class Explanation {
             explanation.add(String.format(
                     Locale.ROOT, "Execution Time: %.3f ms", measured.time().toNanos() / 1e6));
         }
-        Iterator<String> lines = explanation.lines.iterator();
+        Iterator<String> lines =
+                (options.json() ? List.of(explanation.asJson(measured)) : explanation.lines).iterator();
         return new Result.Rows() {
             @Override
             public boolean next(RowWriter row) {

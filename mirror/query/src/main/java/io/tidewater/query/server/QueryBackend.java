@@ -3,15 +3,18 @@ package io.tidewater.query.server;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
+import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.duckdb.CLibrary;
 import io.tidewater.engine.spread.ShareRunner;
 import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
+import io.tidewater.follow.ReadOptions;
 import io.tidewater.maintained.MaintainedQueries;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.pgwire.server.Backend;
@@ -20,6 +23,9 @@ import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.query.activity.Activity;
 import io.tidewater.query.warm.Workload;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.SourceServer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
@@ -73,17 +79,36 @@ public final class QueryBackend implements Backend {
         Database database = switch (client.database()) {
             case "live" -> Database.LIVE;
             case "applied" -> Database.APPLIED;
+            case String name when sourceDatabase().equals(Optional.of(name)) -> Database.LIVE;
             default ->
                 throw new PgException(
                                 SqlState.INVALID_CATALOG_NAME, "database \"" + client.database() + "\" does not exist")
-                        .withHint("Connect to live or applied.");
+                        .withHint(
+                                "Connect to live, to applied, or by the name of the PostgreSQL database that is mirrored.");
         };
         return new QuerySession(shared, client, database);
     }
 
+    /** A node that has just started must read it first. */
+    private Optional<String> sourceDatabase() {
+        try {
+            Snapshot snapshot = shared.mirror()
+                    .latest(Database.LIVE)
+                    .orElseGet(() -> shared.mirror()
+                            .begin(Database.LIVE, ReadOptions.DEFAULT)
+                            .snapshot());
+            return SourceServer.of(snapshot.database()).database();
+        } catch (ReadException e) {
+            throw Failures.of(e);
+        }
+    }
+
     @Override
     public List<SettingDefinition> settings() {
-        return Stream.of(Convention.DEFINITIONS, SessionReads.SETTINGS, List.of(JavaRuns.setting(shared.context())))
+        return Stream.of(
+                        Convention.DEFINITIONS,
+                        SessionReads.SETTINGS,
+                        List.of(ClientEncoding.SETTING, JavaRuns.setting(shared.context())))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -427,7 +427,7 @@ final class QueryRunner implements AutoCloseable {
     private Result.Rows explain(BoundQuery query, Command.Explain options) {
         if (!options.analyze()) {
 
-            return Explanation.of(query, client.database(), shared.router().describe(query), options.verbose(), null);
+            return Explanation.of(query, client.database(), shared.router().describe(query), options, null);
         }
         long start = environment.nanoTime();
         long rows = 0;
@@ -440,6 +440,6 @@ final class QueryRunner implements AutoCloseable {
             query.scope().changes().apply();
         }
         var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
-        return Explanation.of(query, client.database(), shared.router().describe(query), options.verbose(), measured);
+        return Explanation.of(query, client.database(), shared.router().describe(query), options, measured);
     }
 }

@@ -86,7 +86,7 @@ final class QuerySession implements Session {
                 PreparedQuery prepared = runner.prepare(sql, explain.query(), declaredTypes);
                 yield statement(
                         prepared.parameters(),
-                        () -> Explanation.FIELDS,
+                        () -> Explanation.fields(explain),
                         values -> runner.explain(prepared, values, explain));
             }
             case Command.Declare declare -> {

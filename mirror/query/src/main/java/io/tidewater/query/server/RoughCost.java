@@ -24,13 +24,20 @@ final class RoughCost {
     /** In place of an estimate that would count hidden rows. */
     private static final long UNTOLD_ROWS = 1000;
 
+    record Estimate(double cost, long rows, int width) {
+        @Override
+        public String toString() {
+            return String.format(Locale.ROOT, "(cost=0.00..%.2f rows=%d width=%d)", cost, rows, width);
+        }
+    }
+
     private final BoundQuery query;
 
     private RoughCost(BoundQuery query) {
         this.query = query;
     }
 
-    static String of(BoundQuery query) {
+    static Estimate of(BoundQuery query) {
         var estimate = new RoughCost(query);
         Plan.Select plan = query.plan().translation().plan();
         OptionalLong byKey = rowsByUnknownKey(plan);
@@ -41,12 +48,7 @@ final class RoughCost {
                 .mapToInt(field ->
                         field.type().base().size() > 0 ? field.type().base().size() : VARIABLE_WIDTH)
                 .sum();
-        return String.format(
-                Locale.ROOT,
-                "(cost=0.00..%.2f rows=%d width=%d)",
-                scanned * COST_PER_ROW,
-                Math.max(1, byKey.orElseGet(() -> estimate.rows(plan))),
-                width);
+        return new Estimate(scanned * COST_PER_ROW, Math.max(1, byKey.orElseGet(() -> estimate.rows(plan))), width);
     }
 
     /** postgres_fdw writes a parameter as a subquery, to ask what one turn of a nested loop costs. No scan can know that. */

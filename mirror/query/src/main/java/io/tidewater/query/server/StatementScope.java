@@ -8,11 +8,14 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.CatalogRows;
+import io.tidewater.query.system.PolicyRows;
 import io.tidewater.query.system.PrivilegeRows;
+import io.tidewater.query.system.ReferenceRows;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.StatusRows;
 import io.tidewater.query.system.SystemRows;
+import io.tidewater.query.system.WantedRows;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import java.time.Duration;
@@ -67,8 +70,9 @@ final class StatementScope {
         return client.settings();
     }
 
+    /** {@code live} or {@code applied}, by whichever name the client knows it. */
     String database() {
-        return client.database();
+        return client.database().equals("applied") ? "applied" : "live";
     }
 
     Snapshot snapshot() {
@@ -88,8 +92,18 @@ final class StatementScope {
         reads.moveOn();
     }
 
-    SystemRows rowsOf(Relation.Table table) {
-        return tables.computeIfAbsent(table, this::fill);
+    /** At least the wanted rows. */
+    SystemRows rowsOf(Relation.Table table, WantedRows wanted) {
+        SystemRows rows = tables.computeIfAbsent(table, this::fill);
+        return rows != null ? rows : catalog().rows(table, wanted, this::snapshot);
+    }
+
+    private CatalogRows catalog() {
+        return namespace.catalogRows(rights, searchPath(), DumpWarnings.isDump(client));
+    }
+
+    private PolicyRows policies() {
+        return catalog().policies(shared.users().names());
     }
 
     /** For a table that stands for rows which the statement has computed itself. */
@@ -97,7 +111,8 @@ final class StatementScope {
         tables.put(table, rows);
     }
 
-    private SystemRows fill(Relation.Table table) {
+    /** Null for a table that only describes the schema. */
+    private @Nullable SystemRows fill(Relation.Table table) {
         var rows = new SystemRows(table);
         switch (table.name()) {
             case "status" -> StatusRows.status(shared.status().get(), rights.grants(), rows);
@@ -113,10 +128,18 @@ final class StatementScope {
                         .all()
                         .forEach((name, value) -> rows.add().with("name", name).with("setting", value));
             case "pg_roles" ->
-                new PrivilegeRows(namespace, rights).addRoles(shared.users().names(), rows);
-            case "tidewater_sizes" -> new CatalogRows(namespace, rights, searchPath()).fillSizes(snapshot(), rows);
-            default ->
-                new CatalogRows(namespace, rights, searchPath()).fill(table.name(), DumpWarnings.isDump(client), rows);
+                new PrivilegeRows(namespace, rights)
+                        .addRoles(shared.users().names(), policies().roleOids(), rows);
+            case "pg_policy" -> policies().addByIds(rows);
+            case "pg_policies" -> policies().addByNames(rows);
+            case "pg_timezone_names" ->
+                ReferenceRows.zones(
+                        client.settings().state().zones(),
+                        shared.context().environment().now(),
+                        rows);
+            default -> {
+                return null;
+            }
         }
         return rows;
     }
@@ -173,7 +196,10 @@ final class StatementScope {
                         isTrue(arguments.get(2)));
 
             case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
-            case "#user_types" -> new CatalogRows(namespace, rights, searchPath()).typeDirectory();
+            case "#user_types" -> catalog().typeDirectory();
+            case "#user_functions" -> catalog().functionDirectory();
+            case "#relation_id" ->
+                catalog().relationId(arguments.getFirst(), arguments.getLast()).orElse(null);
             case "pg_backend_pid" -> client.processId();
             case "pg_cancel_backend" -> shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), false);
             case "pg_terminate_backend" ->

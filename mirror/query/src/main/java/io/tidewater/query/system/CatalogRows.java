@@ -2,6 +2,7 @@ package io.tidewater.query.system;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
@@ -15,9 +16,11 @@ import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.Generation;
 import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TablePartition;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,12 +29,14 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Describes, in PostgreSQL's catalog tables, the relations that one user may read. */
+/** Describes, in PostgreSQL's catalog tables, the relations that one user may read. Each part is built when it is first asked for. Any thread may call. */
 public final class CatalogRows {
     private static final Map<String, Long> WELL_KNOWN_SCHEMAS = Map.of("pg_catalog", 11L, "public", 2200L);
     private static final long FIRST_USER_OID = 16_384;
@@ -61,14 +66,18 @@ public final class CatalogRows {
             String name,
             char kind,
             boolean indexed,
-            NavigableMap<Integer, CatalogColumn> columns,
+            Supplier<NavigableMap<Integer, CatalogColumn>> columns,
             Map<String, String> facts) {
-        Entry(long oid, String schema, String name, char kind, NavigableMap<Integer, CatalogColumn> columns) {
+        Entry {
+            columns = Suppliers.memoize(columns::get);
+        }
+
+        Entry(long oid, String schema, String name, char kind, Supplier<NavigableMap<Integer, CatalogColumn>> columns) {
             this(oid, schema, name, kind, false, columns, Map.of());
         }
 
         int lastNumber() {
-            return columns.isEmpty() ? 0 : columns.lastKey();
+            return columns.get().isEmpty() ? 0 : columns.get().lastKey();
         }
     }
 
@@ -80,7 +89,18 @@ public final class CatalogRows {
     private final List<SourceView> views;
     private final Supplier<KeyNames> keyNames;
 
-    public CatalogRows(RelationNamespace namespace, Rights rights, SearchPath path) {
+    private final boolean forDump;
+    private final Supplier<List<Entry>> entries = Suppliers.memoize(this::listEntries);
+    private final Supplier<TypeRows> types;
+    private final Supplier<Domains> domains;
+    private final Supplier<ForeignKeyRows> foreignKeys;
+    private final Supplier<CollationRows> collations;
+    private final Supplier<FunctionRows> functions;
+    private final Supplier<PartitionRows> partitions = Suppliers.memoize(this::listPartitions);
+    private final Map<String, SystemRows> filled = new ConcurrentHashMap<>();
+
+    CatalogRows(RelationNamespace namespace, Rights rights, SearchPath path, boolean forDump) {
+        this.forDump = forDump;
         this.rights = rights;
         this.namespace = namespace;
         this.path = path;
@@ -98,37 +118,126 @@ public final class CatalogRows {
                 views,
                 table -> ForeignKeyRows.keysOf(namespace, table),
                 SourceIdentifiers.rulesOf(namespace.server()).length()));
+        List<TableSchema> described = namespace.tables().stream()
+                .filter(table -> rights.allows(table, Rights.Use.QUERY) || rights.allows(table, Rights.Use.FEED))
+                .toList();
+        domains = Suppliers.memoize(() -> new Domains(namespace.database(), tables, views));
+        types = Suppliers.memoize(() -> new TypeRows(namespace.database(), described, views, domains.get()));
+        foreignKeys = Suppliers.memoize(() -> new ForeignKeyRows(namespace, tables, path, keyNames));
+        collations = Suppliers.memoize(() -> new CollationRows(namespace.collations(), described, views));
+        functions = Suppliers.memoize(
+                () -> new FunctionRows(forDump ? List.of() : namespace.functions(), rights, path, sourceOids()));
+    }
+
+    /** At least the wanted rows of a catalog. */
+    public SystemRows rows(Relation.Table catalog, WantedRows wanted, Supplier<Snapshot> snapshot) {
+        var out = new SystemRows(catalog);
+        switch (catalog.name()) {
+            case "pg_class" -> addClasses(wanted, snapshot, out);
+            case "pg_attribute" ->
+                entries.get().stream()
+                        .filter(entry -> wanted.allows("attrelid", entry.oid()))
+                        .forEach(entry -> addAttributes(entry, out));
+            case "tidewater_sizes" -> addSizes(snapshot.get(), out);
+            default -> {
+                return filled.computeIfAbsent(catalog.name(), name -> {
+                    fill(name, out);
+                    return out;
+                });
+            }
+        }
+        return out;
+    }
+
+    private void addClasses(WantedRows wanted, Supplier<Snapshot> snapshot, SystemRows out) {
+        Set<Long> linked = foreignKeys.get().tableOids();
+        Map<Long, List<String>> options = viewOptions();
+        Map<Long, TableSchema> byOid = Maps.uniqueIndex(tables, Part.TABLE::oid);
+        for (Entry entry : entries.get()) {
+            if (wanted.allows("oid", entry.oid()) && wanted.allows("relname", entry.name())) {
+                addClass(entry, out)
+                        .with(forDump ? Map.of() : entry.facts())
+                        .with("relhastriggers", unlessUnknown(entry, linked.contains(entry.oid())))
+                        .with("reloptions", options.get(entry.oid()));
+                TableSchema table = byOid.get(entry.oid());
+                if (table != null && !forDump && rights.allows(table, Rights.Use.WHOLE)) {
+                    out.with("reltuples", (Supplier<Long>)
+                            () -> snapshot.get().summary(table.id()).targetRows());
+                }
+            }
+        }
     }
 
     /**
-     * Adds the rows of the named table, if it has any.
+     * The id of a relation that is listed.
      *
-     * @param forDump whether to leave out what no dump could restore, such as a table's partitioning without its partitions
+     * @param schema empty to use the search path
      */
-    public void fill(String table, boolean forDump, SystemRows out) {
+    public Optional<Long> relationId(String schema, String name) {
+        return entries.get().stream()
+                .filter(entry -> entry.name().equals(name)
+                        && (schema.isEmpty() ? isVisible(entry) : entry.schema().equals(schema)))
+                .min(Comparator.comparing(Entry::schema))
+                .map(Entry::oid);
+    }
+
+    private PartitionRows listPartitions() {
+        return new PartitionRows(namespace.partitions().stream()
+                .filter(each -> !forDump && rights.allows(each.table(), Rights.Use.QUERY) && each.isOpenTo(rights))
+                .toList());
+    }
+
+    private static Entry entryOf(MirroredPartition partition) {
+        TablePartition source = partition.source();
+        Map<String, String> facts =
+                new HashMap<>(Map.of("relispartition", "true", "relkind", source.leaf() ? "r" : "p"));
+        source.bound().ifPresent(bound -> facts.put("relpartbound", bound));
+        return new Entry(
+                partition.oid(),
+                source.namespace(),
+                source.name(),
+                'r',
+                false,
+                () -> CatalogColumn.of(partition.table()),
+                facts);
+    }
+
+    /** Of the tables and views that are listed. */
+    private Set<Long> sourceOids() {
+        return Stream.concat(
+                        tables.stream().flatMap(table -> SourceView.oidOf(table).stream()),
+                        views.stream().map(SourceView::oid))
+                .collect(Collectors.toSet());
+    }
+
+    /** @param users the mirror's, with the owner first */
+    public PolicyRows policies(List<String> users) {
+        return new PolicyRows(forDump ? List.of() : tables, rights, sourceOids(), users);
+    }
+
+    /** See {@link FunctionRows#directory}. */
+    public String functionDirectory() {
+        return functions.get().directory();
+    }
+
+    private void fill(String table, SystemRows out) {
         switch (table) {
             case "pg_namespace" ->
                 schemas().forEach(name -> out.add().with("oid", schemaOid(name)).with("nspname", name));
-            case "pg_class" -> {
-                Set<Long> linked = foreignKeys().tableOids();
-                Map<Long, List<String>> options = viewOptions();
-                entries(forDump)
-                        .forEach(entry -> addClass(entry, out)
-                                .with(forDump ? Map.of() : entry.facts())
-                                .with("relhastriggers", unlessUnknown(entry, linked.contains(entry.oid())))
-                                .with("reloptions", options.get(entry.oid())));
-            }
-            case "pg_attribute" -> {
-                Domains domains = domains();
-                TypeRows types = types();
-                entries(forDump).forEach(entry -> addAttributes(entry, domains, types, forDump, out));
-            }
-            case "pg_type" -> types().addTypes(out);
-            case "pg_range" -> types().addRanges(out);
-            case "pg_enum" -> types().addLabels(out);
+            case "pg_type" -> types.get().addTypes(functions.get()::idOfSupport, out);
+            case "pg_inherits" -> partitions.get().addInherits(out);
+            case "pg_partitioned_table" -> partitions.get().addPartitionedTables(out);
+            case "tidewater_partition_keys" -> partitions.get().addKeys(out);
+            case "tidewater_partitions" -> partitions.get().addAncestors(out);
+            case "pg_proc" -> functions.get().addFunctions(out);
+            case "pg_language" -> functions.get().addLanguages(out);
+            case "tidewater_functions" -> functions.get().addDescriptions(out);
+            case "tidewater_keywords" -> ReferenceRows.keywords(out);
+            case "pg_range" -> types.get().addRanges(out);
+            case "pg_enum" -> types.get().addLabels(out);
             case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
-            case "pg_constraint" -> addConstraints(forDump, out);
-            case "tidewater_foreign_key_columns" -> foreignKeys().addColumns(out);
+            case "pg_constraint" -> addConstraints(out);
+            case "tidewater_foreign_key_columns" -> foreignKeys.get().addColumns(out);
             case "pg_description" -> addComments(out);
             case "tidewater_view_queries" ->
                 views.forEach(view -> out.add()
@@ -141,7 +250,7 @@ public final class CatalogRows {
                         .with("name", view.heading().name()));
             case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
             case "tidewater_visible" ->
-                entries(forDump).stream()
+                entries.get().stream()
                         .filter(this::isVisible)
                         .forEach(entry -> out.add().with("oid", entry.oid()));
             case "tidewater_partial" -> new PrivilegeRows(namespace, rights).addPartialRelations(out);
@@ -151,22 +260,42 @@ public final class CatalogRows {
             case "pg_extension" -> OwnExtension.describe(out);
             case "pg_depend" -> {
                 addOwnObjects(out);
-                types().addDependencies(out);
+                types.get().addDependencies(out);
                 viewDependencies().addDependencies(out);
             }
             case "pg_rewrite" -> viewDependencies().addRules(out);
-            case "pg_attrdef" -> addGenerations(forDump, out);
+            case "pg_attrdef" -> addGenerations(out);
             case "tidewater_generations" -> tables.forEach(each -> addDeclaredGenerations(each, out));
             case "pg_am" -> {
-                out.add().with("oid", HEAP).with("amname", "heap").with("amtype", "t");
-                out.add().with("oid", BTREE).with("amname", "btree").with("amtype", "i");
+                out.add()
+                        .with("oid", HEAP)
+                        .with("amname", "heap")
+                        .with("amtype", "t")
+                        .with(
+                                "amhandler",
+                                functions
+                                        .get()
+                                        .idOfSupport("heap_tableam_handler")
+                                        .orElseThrow());
+                out.add()
+                        .with("oid", BTREE)
+                        .with("amname", "btree")
+                        .with("amtype", "i")
+                        .with(
+                                "amhandler",
+                                functions.get().idOfSupport("bthandler").orElseThrow());
             }
-            case "pg_collation" -> collations().addTo(out);
+            case "pg_collation" -> collations.get().addTo(out);
 
             case "pg_tablespace" -> out.add().with("oid", 1663).with("spcname", "pg_default");
             case "pg_database" -> {
                 addDatabase(4, "live", out);
                 addDatabase(5, "applied", out);
+                namespace
+                        .server()
+                        .database()
+                        .filter(name -> !name.matches("live|applied"))
+                        .ifPresent(name -> addDatabase(6, name, out));
             }
 
             default -> {}
@@ -202,13 +331,6 @@ public final class CatalogRows {
                 .with("daticulocale", Strings.emptyToNull(server.locale()));
     }
 
-    private CollationRows collations() {
-        return new CollationRows(
-                namespace.collations(),
-                Stream.concat(tables.stream(), feeds.stream()).toList(),
-                views);
-    }
-
     private void addOwnObjects(SystemRows out) {
         SystemSchema.INSTANCE.relations().stream()
                 .filter(relation -> relation.schema().equals(SystemSchema.OWN))
@@ -217,12 +339,15 @@ public final class CatalogRows {
             OwnExtension.addMember("pg_namespace", schemaOid(SystemSchema.OWN), out);
         }
         feeds.forEach(table -> OwnExtension.addMember("pg_class", Part.FEED.oid(table), out));
-        types().opaqueIds().forEach(oid -> OwnExtension.addMember("pg_type", oid, out));
-        collations().unrestorable().forEach(collation -> OwnExtension.addMember("pg_collation", collation.id(), out));
+        types.get().opaqueIds().forEach(oid -> OwnExtension.addMember("pg_type", oid, out));
+        collations
+                .get()
+                .unrestorable()
+                .forEach(collation -> OwnExtension.addMember("pg_collation", collation.id(), out));
     }
 
     /** By these pg_dump has the restored table compute the columns, and does not read them. */
-    private void addGenerations(boolean forDump, SystemRows out) {
+    private void addGenerations(SystemRows out) {
         long oid = FIRST_GENERATION_OID;
         for (TableSchema table : tables) {
             for (var numbered : CatalogColumn.of(table, forDump).entrySet()) {
@@ -265,15 +390,16 @@ public final class CatalogRows {
                                 .map(column -> new QualifiedName(table.namespace(), table.name()).printed() + "."
                                         + Quoting.identifierIfNeeded(column.name())))
                 .map("dumps leave out the generated column %s, since the mirror lacks its expression"::formatted);
-        Stream<String> ofCollations = collations().unrestorable().stream()
+        Stream<String> ofCollations = collations.get().unrestorable().stream()
                 .map(collation -> new QualifiedName(collation.schema(), collation.name()).printed())
                 .map("dumps leave out the collation %s, since they cannot state its rules"::formatted);
-        return Streams.concat(ofViews, ofColumns, ofCollations, foreignKeys().leftOutOfDumps())
+        return Streams.concat(
+                        ofViews, ofColumns, ofCollations, foreignKeys.get().leftOutOfDumps())
                 .toList();
     }
 
     /** The bytes of each table's target files, unless they would tell of what the user may not read. */
-    public void fillSizes(Snapshot snapshot, SystemRows out) {
+    private void addSizes(Snapshot snapshot, SystemRows out) {
         for (TableSchema table : tables) {
             out.add()
                     .with("oid", Part.TABLE.oid(table))
@@ -287,24 +413,12 @@ public final class CatalogRows {
 
     /** See {@link TypeRows#directory}. */
     public String typeDirectory() {
-        return types().directory(
-                        type -> namespace.schemaOfType(type.name(), path).equals(Optional.of(type.schema())));
-    }
-
-    private TypeRows types() {
-        return new TypeRows(
-                namespace.database(),
-                Stream.concat(tables.stream(), feeds.stream()).toList(),
-                views,
-                domains());
+        return types.get()
+                .directory(type -> namespace.schemaOfType(type.name(), path).equals(Optional.of(type.schema())));
     }
 
     private ViewDependencies viewDependencies() {
-        return new ViewDependencies(tables, views, types().names());
-    }
-
-    private Domains domains() {
-        return new Domains(namespace.database(), tables, views);
+        return new ViewDependencies(tables, views, types.get().names());
     }
 
     private Set<String> schemas() {
@@ -313,8 +427,13 @@ public final class CatalogRows {
         tables.forEach(table -> schemas.add(table.namespace()));
         feeds.forEach(table -> schemas.add(table.namespace()));
         views.forEach(view -> schemas.add(view.heading().namespace()));
-        schemas.addAll(types().schemas());
-        schemas.addAll(collations().schemas());
+        schemas.addAll(types.get().schemas());
+        schemas.addAll(collations.get().schemas());
+        schemas.addAll(functions.get().schemas());
+        partitions
+                .get()
+                .partitions()
+                .forEach(partition -> schemas.add(partition.source().namespace()));
         return schemas;
     }
 
@@ -324,10 +443,6 @@ public final class CatalogRows {
                 name,
                 FIRST_USER_OID
                         + (Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt() >>> 2));
-    }
-
-    private ForeignKeyRows foreignKeys() {
-        return new ForeignKeyRows(namespace, tables, path, keyNames);
     }
 
     private void addComments(SystemRows out) {
@@ -363,7 +478,7 @@ public final class CatalogRows {
         return tables.stream().filter(table -> !table.hasRowId()).toList();
     }
 
-    private List<Entry> entries(boolean forDump) {
+    private List<Entry> listEntries() {
         List<Entry> entries = new ArrayList<>();
         for (Relation relation : SystemSchema.INSTANCE.relations()) {
             entries.add(new Entry(
@@ -371,7 +486,7 @@ public final class CatalogRows {
                     relation.schema(),
                     relation.name(),
                     'v',
-                    CatalogColumn.ofSystem(relation)));
+                    () -> CatalogColumn.ofSystem(relation)));
         }
         entries.removeIf(entry -> namespace.isMirrored(new QualifiedName(entry.schema(), entry.name())));
         for (TableSchema table : tables) {
@@ -383,7 +498,7 @@ public final class CatalogRows {
                     table.name(),
                     'r',
                     keyed,
-                    CatalogColumn.of(table, forDump),
+                    () -> CatalogColumn.of(table, forDump),
                     CatalogFacts.of(table.attributes())));
             if (keyed) {
                 entries.add(new Entry(
@@ -391,25 +506,31 @@ public final class CatalogRows {
                         schema,
                         keyNames.get().of(table),
                         'i',
-                        CatalogColumn.of(table.keyColumns())));
+                        () -> CatalogColumn.of(table.keyColumns())));
             }
         }
         for (SourceView view : views) {
 
             SourceView.Heading heading = view.heading();
             entries.add(new Entry(
-                    Part.TABLE.oid(view.id()), heading.namespace(), heading.name(), 'v', CatalogColumn.of(view)));
+                    Part.TABLE.oid(view.id()), heading.namespace(), heading.name(), 'v', () -> CatalogColumn.of(view)));
         }
+        partitions.get().partitions().forEach(partition -> entries.add(entryOf(partition)));
         for (TableSchema table : feeds) {
             var feed = new Mirrored(table, true);
             if (namespace.contains(feed)) {
                 entries.add(new Entry(
-                        Part.FEED.oid(table), table.namespace(), feed.name(), 'v', CatalogColumn.of(feed.columns())));
+                        Part.FEED.oid(table),
+                        table.namespace(),
+                        feed.name(),
+                        'v',
+                        () -> CatalogColumn.of(feed.columns())));
             }
         }
-        types().composites()
+        types.get()
+                .composites()
                 .forEach((type, fields) ->
-                        entries.add(new Entry(type.oid(), type.schema(), type.typeName(), 'c', fields)));
+                        entries.add(new Entry(type.oid(), type.schema(), type.typeName(), 'c', () -> fields)));
         return entries;
     }
 
@@ -435,7 +556,7 @@ public final class CatalogRows {
                 .with("relhasindex", unlessUnknown(entry, entry.indexed()))
                 .with("relhasrules", unlessUnknown(entry, entry.kind() == 'v'))
                 .with("relreplident", entry.kind() == 'r' ? null : 'n')
-                .with("relnatts", entry.lastNumber());
+                .with("relnatts", (Supplier<Integer>) entry::lastNumber);
     }
 
     /** Whether it has objects of a kind. A table that has none here may have some at the source. */
@@ -444,10 +565,10 @@ public final class CatalogRows {
     }
 
     /** A column that the mirror lacks shows as a dropped one. */
-    private static void addAttributes(Entry entry, Domains domains, TypeRows types, boolean forDump, SystemRows out) {
+    private void addAttributes(Entry entry, SystemRows out) {
         for (int number = 1; number <= entry.lastNumber(); number++) {
             out.add().with("attrelid", entry.oid()).with("attnum", number);
-            CatalogColumn column = entry.columns().get(number);
+            CatalogColumn column = entry.columns().get().get(number);
             if (column == null) {
                 out.with("attname", "........pg.dropped.%d........".formatted(number))
                         .with("atttypid", 0)
@@ -455,7 +576,7 @@ public final class CatalogRows {
                         .with("attisdropped", true);
                 continue;
             }
-            Map<String, String> type = types.facts(column.type());
+            Map<String, String> type = types.get().facts(column.type());
             out.with("attname", column.name())
                     .with("atttypid", column.type().oid())
                     .with("atttypmod", column.modifier())
@@ -468,7 +589,8 @@ public final class CatalogRows {
                     .with("attgenerated", column.generation() != null ? "s" : "")
                     .with("attcollation", column.collation())
                     .with(forDump ? Map.of() : column.facts());
-            domains.of(entry.oid(), number)
+            domains.get()
+                    .of(entry.oid(), number)
                     .ifPresent(domain -> out.with("atttypid", domain.identity().oid())
                             .with("atttypmod", -1)
                             .with("attndims", 0));
@@ -491,9 +613,9 @@ public final class CatalogRows {
                 .with("indoption", zeros);
     }
 
-    private void addConstraints(boolean forDump, SystemRows out) {
+    private void addConstraints(SystemRows out) {
         keyed().forEach(keyed -> addConstraint(keyed, out));
-        foreignKeys().addConstraints(forDump, out);
+        foreignKeys.get().addConstraints(forDump, out);
     }
 
     private void addConstraint(TableSchema table, SystemRows out) {

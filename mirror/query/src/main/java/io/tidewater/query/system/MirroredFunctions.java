@@ -49,6 +49,10 @@ final class MirroredFunctions {
         enums = Suppliers.memoize(() -> findEnums(tables));
     }
 
+    List<SourceFunction> all() {
+        return own.functions();
+    }
+
     /** @param at gives the session's catalog at another place */
     FunctionCatalog seenFrom(Place place, Rights rights, Function<Place, Catalog> at, Supplier<Catalog> ofWriters) {
         SearchPath path = place.path();

@@ -1,5 +1,6 @@
 package io.tidewater.query.system;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.table.access.RelationAccess;
@@ -11,6 +12,7 @@ import io.tidewater.table.schema.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,20 +20,32 @@ import java.util.stream.Stream;
 public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
     private static final long OWNER_OID = 10;
 
-    /** @param users the mirror's, with the owner first */
-    public void addRoles(List<String> users, SystemRows out) {
+    private static final List<String> PREDEFINED_ROLES = Splitter.on(' ')
+            .splitToList(
+                    "pg_checkpoint pg_database_owner pg_execute_server_program pg_monitor pg_read_all_data pg_read_all_settings pg_read_all_stats pg_read_server_files pg_signal_backend pg_stat_scan_tables pg_write_all_data pg_write_server_files");
+
+    /**
+     * @param users the mirror's, with the owner first
+     * @param named the oids of the source's roles that are listed even if the user is no member
+     */
+    public void addRoles(List<String> users, Set<Long> named, SystemRows out) {
         for (int i = 0; i < users.size(); i++) {
             out.add().with("oid", OWNER_OID + i).with("rolname", users.get(i));
         }
-        rights.role()
-                .ifPresent(own -> rights.access().roles().stream()
-                        .filter(role -> own.isMemberOf(role.oid()) && !users.contains(role.name()))
-                        .forEach(role -> addRole(role, users.size(), out)));
+        rights.access().roles().stream()
+                .filter(role -> named.contains(role.oid())
+                        || rights.role().stream().anyMatch(own -> own.isMemberOf(role.oid())))
+                .filter(role -> !users.contains(role.name()))
+                .forEach(role -> addRole(role, users, out));
     }
 
-    private static void addRole(Role role, int users, SystemRows out) {
+    static long oid(Role role, List<String> users) {
+        return users.contains(role.name()) ? OWNER_OID + users.indexOf(role.name()) : role.oid() + users.size();
+    }
+
+    private static void addRole(Role role, List<String> users, SystemRows out) {
         out.add()
-                .with("oid", role.oid() + users)
+                .with("oid", oid(role, users))
                 .with("rolname", role.name())
                 .with("rolinherit", role.inherits())
                 .with("rolcanlogin", false)
@@ -48,6 +62,15 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
                     .with("inherits", own.stream().anyMatch(it -> it.hasPrivilegesOf(role.oid())))
                     .with("may_set", own.stream().anyMatch(it -> it.maySetRole(role.oid())));
         }
+        // Tools ask about these, and the built-in source has no roles.
+
+        PREDEFINED_ROLES.stream()
+                .filter(name -> rights.access().role(name).isEmpty())
+                .forEach(name -> out.add()
+                        .with("name", name)
+                        .with("is_member", false)
+                        .with("inherits", false)
+                        .with("may_set", false));
     }
 
     public void addClosedSchemas(SystemRows out) {

@@ -1,6 +1,9 @@
 package io.tidewater.query.system;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.CatalogFunction;
@@ -24,11 +27,14 @@ import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.FormerLabels;
+import io.tidewater.table.schema.SourceDomain;
+import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.UnmirroredKinds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +56,8 @@ public final class RelationNamespace {
     /** No source can have a schema of this name, so here nothing hides the mirror's own relations. */
     private static final String OWN_SCHEMA_ALIAS = "pg_tidewater";
 
+    private static final int CATALOGS_KEPT = 16;
+
     private final List<TableSchema> tables;
     private final Attributes database;
     private final Supplier<TypeRows> typeRows;
@@ -62,7 +70,15 @@ public final class RelationNamespace {
     private final Collations collations;
     private final SourceServer server;
     private final Supplier<Set<QualifiedName>> types;
+    private final Supplier<Map<QualifiedName, MirroredPartition>> partitions;
     private final Map<QualifiedName, Mirrored> mirrored = new HashMap<>();
+
+    private final LoadingCache<Viewer, CatalogRows> catalogRows = CacheBuilder.newBuilder()
+            .maximumSize(CATALOGS_KEPT)
+            .softValues()
+            .build(CacheLoader.from(viewer -> new CatalogRows(this, viewer.rights(), viewer.path(), viewer.dumps())));
+
+    private record Viewer(Rights rights, SearchPath path, boolean dumps) {}
 
     /** The namespace as one session sees it. */
     private record View(
@@ -164,7 +180,12 @@ public final class RelationNamespace {
                     .anyMatch(it -> SystemSchema.INSTANCE.lacks(new QualifiedName(it, name)))) {
                 throw PgException.unsupported("the catalog " + name);
             }
-            return found.flatMap(it -> namespace.find(new QualifiedName(it, name), this::inForce));
+            Optional<Relation> relation =
+                    found.flatMap(it -> namespace.find(new QualifiedName(it, name), this::inForce));
+            if (relation.isEmpty()) {
+                found.map(List::of).orElseGet(path::schemas).forEach(it -> namespace.explainAbsence(it, name));
+            }
+            return relation;
         }
 
         private SourceView inForce(SourceView view) {
@@ -174,6 +195,21 @@ public final class RelationNamespace {
                     .filter(_ -> decidesAccess || !rights.grants().owner())
                     .map(newest -> decidesAccess ? view.definedAs(newest) : view.guardedAs(newest))
                     .orElse(view);
+        }
+
+        @Override
+        public Optional<SourceDomain> domain(String schema, String name) {
+            return decidesAccess && rights.access().exists()
+                    ? rights.access().definitions().domain(schema, name)
+                    : SourceDomain.find(namespace.database, schema, name);
+        }
+
+        @Override
+        public Optional<Relation.Partition> partition(@Nullable String schema, String name, Actor actor) {
+            return Optional.ofNullable(schema)
+                    .or(() -> namespace.schemaOf(name, path))
+                    .flatMap(found -> namespace.partition(new QualifiedName(found, name)))
+                    .map(partition -> partition.relation(actor.equals(Actor.SESSION) && partition.isOpenTo(rights)));
         }
 
         @Override
@@ -210,6 +246,11 @@ public final class RelationNamespace {
         @Override
         public List<CatalogFunction> functions(String name) {
             return SystemSchema.INSTANCE.functions(name);
+        }
+
+        @Override
+        public Optional<String> relationOfFunction(String name) {
+            return SystemSchema.INSTANCE.relationOfFunction(name);
         }
 
         @Override
@@ -273,6 +314,7 @@ public final class RelationNamespace {
         typeRows = Suppliers.memoize(() ->
                 new TypeRows(database, tables, List.copyOf(views.all()), new Domains(database, tables, views.all())));
         types = Suppliers.memoize(() -> typeRows.get().names());
+        partitions = Suppliers.memoize(() -> MirroredPartition.byName(tables, database));
         sourceNames = SourceNames.of(database);
         awaited = AwaitedNames.of(database);
         routines = SourceRoutine.byName(database);
@@ -314,6 +356,15 @@ public final class RelationNamespace {
         return collations;
     }
 
+    /** @param dumps whether to leave out what no dump could restore, such as a table's partitioning without its partitions */
+    public CatalogRows catalogRows(Rights rights, SearchPath path, boolean dumps) {
+        return catalogRows.getUnchecked(new Viewer(rights, path, dumps));
+    }
+
+    List<SourceFunction> functions() {
+        return functions.all();
+    }
+
     Attributes database() {
         return database;
     }
@@ -346,7 +397,9 @@ public final class RelationNamespace {
     /** Gives the error for rights that do not cover the table, feed or view of this name. */
     public Function<Rights, Optional<PgException>> rule(String schema, String name) {
         var qualified = new QualifiedName(schema, name);
-        Mirrored table = mirrored.get(qualified);
+        Mirrored table = partition(qualified)
+                .map(part -> new Mirrored(part.table(), false))
+                .orElse(mirrored.get(qualified));
         return table != null
                 ? table.rule()
                 : rights -> views.find(qualified).flatMap(view -> views.denial(view, rights));
@@ -369,7 +422,10 @@ public final class RelationNamespace {
     }
 
     private boolean hasName(QualifiedName name) {
-        return types.get().contains(name) || isMirrored(name) || sourceNames.hasRelation(name.schema(), name.name());
+        return types.get().contains(name)
+                || SourceDomain.find(database, name.schema(), name.name()).isPresent()
+                || isMirrored(name)
+                || sourceNames.hasRelation(name.schema(), name.name());
     }
 
     boolean contains(Mirrored relation) {
@@ -386,6 +442,7 @@ public final class RelationNamespace {
                 .filter(schema -> {
                     var qualified = new QualifiedName(schema, name);
                     return isMirrored(qualified)
+                            || partition(qualified).isPresent()
                             || sourceNames.hasRelation(schema, name)
                             || awaited.contains(schema, name)
                             || (showsSystemSchema(schema, path) && system(qualified) != null);
@@ -434,6 +491,28 @@ public final class RelationNamespace {
                             .formatted(name.schema(), name.name()));
         }
         return Optional.ofNullable(system);
+    }
+
+    private void explainAbsence(String schema, String name) {
+        UnmirroredKinds.of(database, schema, name).ifPresent(kind -> {
+            throw new PgException(
+                            SqlState.UNDEFINED_TABLE,
+                            "relation \"%s.%s\" exists at the source but is not mirrored, since it is %s"
+                                    .formatted(schema, name, kind))
+                    .withDetail("PostgreSQL does not log its changes.");
+        });
+    }
+
+    List<MirroredPartition> partitions() {
+        return partitions.get().keySet().stream()
+                .flatMap(name -> partition(name).stream())
+                .toList();
+    }
+
+    /** One that has been detached is a table of its own. */
+    private Optional<MirroredPartition> partition(QualifiedName name) {
+        return Optional.ofNullable(partitions.get().get(name))
+                .filter(_ -> !isMirrored(name) && !awaited.contains(name.schema(), name.name()));
     }
 
     private static @Nullable Relation system(QualifiedName name) {

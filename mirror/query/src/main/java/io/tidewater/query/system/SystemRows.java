@@ -7,6 +7,8 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.codec.PgArray;
 import io.tidewater.scan.Batch;
@@ -22,7 +24,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one system table, built a row at a time and then scanned. */
@@ -46,7 +54,7 @@ public final class SystemRows {
         return this;
     }
 
-    /** Sets a column of the newest row to a boolean, a number, an instant, a list, or anything else as its text. */
+    /** Sets a column of the newest row to a boolean, a number, an instant, a list, or anything else as its text. A supplier is asked only if the column is read. */
     @CanIgnoreReturnValue
     public SystemRows with(String column, @Nullable Object value) {
         rows.getLast()[index(column)] = value;
@@ -58,6 +66,47 @@ public final class SystemRows {
     public SystemRows with(Map<String, String> values) {
         values.forEach(this::with);
         return this;
+    }
+
+    /** Replaces a column's values in all rows so far. */
+    void replace(String column, Function<String, Optional<Long>> byText) {
+        int index = index(column);
+        for (@Nullable Object[] row : rows) {
+            row[index] = Optional.ofNullable(row[index])
+                    .map(Object::toString)
+                    .flatMap(byText)
+                    .orElse(null);
+        }
+    }
+
+    /** The rows that are wanted. */
+    SystemRows only(WantedRows wanted) {
+        var kept = new SystemRows(table);
+        kept.rows.addAll(rows);
+        for (String column : wanted.columns()) {
+            int index = index(column);
+            kept.rows.removeIf(row -> !wanted.allows(column, key(row, index)));
+        }
+        return kept;
+    }
+
+    /** The values of a column, in the form that {@link WantedRows} has. */
+    Set<Object> keys(String column) {
+        int index = index(column);
+        return rows.stream().flatMap(row -> Stream.ofNullable(key(row, index))).collect(Collectors.toSet());
+    }
+
+    private @Nullable Object key(@Nullable Object[] row, int column) {
+        Object value = value(row, column);
+        SqlType type = table.columns().get(column).type();
+        if (value == null) {
+            return null;
+        }
+        return type.is(Kind.OID) ? (Object) number(value, type) : text(value, type);
+    }
+
+    private static @Nullable Object value(@Nullable Object[] row, int column) {
+        return row[column] instanceof Supplier<?> later ? later.get() : row[column];
     }
 
     /** Every row: the query checks its conditions itself. */
@@ -106,16 +155,16 @@ public final class SystemRows {
     }
 
     private ColumnVector vector(int column) {
-        SqlType type = table.columns().get(column).type();
+        SqlType type = TextForms.scanned(table.columns().get(column).type());
         var strings = new BytesVector.Builder(rows.size());
         var longs = new LongVector.Builder(rows.size());
         var builder = type.travelsAsText() ? strings : longs;
         for (@Nullable Object[] row : rows) {
-            Object value = row[column];
+            Object value = value(row, column);
             if (value == null) {
                 builder.addNull();
             } else if (type.travelsAsText()) {
-                strings.add(text(value, type).getBytes(UTF_8));
+                strings.add(text(value, table.columns().get(column).type()).getBytes(UTF_8));
             } else {
                 longs.add(number(value, type));
             }

@@ -26,7 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,7 @@ final class SystemSchema {
     private final Map<QualifiedName, Map<String, String>> defaults = new HashMap<>();
     private final Map<Relation.View, List<Relation.Attribute>> viewColumns = new ConcurrentHashMap<>();
     private final ListMultimap<String, CatalogFunction> functions = ArrayListMultimap.create();
-    private final Set<String> ofPostgres =
-            Set.copyOf(read("postgres_catalogs.txt").lines().toList());
+    private final Map<String, String> relationsOfFunctions = new HashMap<>();
 
     private SystemSchema() {
         for (String file : Iterables.concat(SCHEMAS, List.of("absent_objects"))) {
@@ -61,7 +60,7 @@ final class SystemSchema {
 
     /** Whether PostgreSQL has a catalog of this name, and the mirror does not. */
     boolean lacks(QualifiedName name) {
-        return ofPostgres.contains(name.schema() + "." + name.name()) && !relations.containsKey(name);
+        return PostgresCatalogs.contains(name) && !relations.containsKey(name);
     }
 
     @Nullable
@@ -106,6 +105,10 @@ final class SystemSchema {
         return functions.containsKey(name) ? functions.get(name) : List.of();
     }
 
+    Optional<String> relationOfFunction(String name) {
+        return Optional.ofNullable(relationsOfFunctions.get(name));
+    }
+
     private void define(TokenCursor tokens) {
         tokens.expectKeyword("create");
         if (tokens.acceptKeyword("function")) {
@@ -118,7 +121,7 @@ final class SystemSchema {
         var name = new QualifiedName(schema, tokens.expectIdentifier());
         if (view) {
             tokens.expectKeyword("as");
-            relations.put(name, new Relation.View(schema, name.name(), rest(tokens)));
+            relations.put(name, new Relation.View(schema, name.name(), PostgresCatalogs.completed(name, rest(tokens))));
         } else {
             defineTable(name, tokens);
         }
@@ -128,14 +131,17 @@ final class SystemSchema {
         List<Relation.Attribute> columns = new ArrayList<>();
         Map<String, String> values = new HashMap<>();
         tokens.expectSymbol("(");
-        do {
+        Map<String, SqlType> types = PostgresCatalogs.columns(name);
+        while (!tokens.acceptSymbol(")")) {
             String column = tokens.expectIdentifier();
-            columns.add(new Relation.Attribute(columns.size() + 1, column, type(tokens), Collations.C));
+            types.put(column, type(tokens));
             if (tokens.acceptKeyword("default")) {
                 values.put(column, tokens.next().text());
             }
-        } while (tokens.acceptSymbol(","));
-        tokens.expectSymbol(")");
+            tokens.acceptSymbol(",");
+        }
+        types.forEach(
+                (column, type) -> columns.add(new Relation.Attribute(columns.size() + 1, column, type, Collations.C)));
         Long id = CatalogIds.BY_NAME.get(name.name());
         if (id != null) {
             columns.add(new Relation.Attribute(columns.size() + 1, "tableoid", SqlType.of(Kind.OID), Collations.C));
@@ -151,6 +157,10 @@ final class SystemSchema {
         List<SqlType> parameters = tokens.peekSymbol(")") ? List.of() : tokens.commaSeparated(() -> type(tokens));
         tokens.expectSymbol(")");
         tokens.expectKeyword("returns");
+        if (tokens.acceptKeyword("setof")) {
+            relationsOfFunctions.put(name, tokens.expectIdentifier());
+            return;
+        }
         SqlType result = type(tokens);
         functions.put(
                 name,

@@ -30,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -204,7 +205,8 @@ public final class TypeRows {
         return identities().stream().map(UserType::schema).toList();
     }
 
-    void addTypes(SystemRows out) {
+    /** @param functionIds finds the function of a name */
+    void addTypes(Function<String, Optional<Long>> functionIds, SystemRows out) {
         for (SqlType type : Iterables.concat(SqlTypes.builtIn(), userTypes.values())) {
             TypeIdentity identity = type.identity();
             long schema = CatalogRows.schemaOid(identity instanceof UserType user ? user.schema() : "pg_catalog");
@@ -217,6 +219,9 @@ public final class TypeRows {
             }
         }
         domains.all().forEach(domain -> addDomain(domain, out));
+        for (String column : List.of("typinput", "typoutput", "typreceive", "typsend")) {
+            out.replace(column, functionIds);
+        }
     }
 
     /** Null if it is the row of a table, or not yet described. */

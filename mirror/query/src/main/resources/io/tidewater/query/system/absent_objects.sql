@@ -1,70 +1,124 @@
--- Kinds of object that a mirror never has. pg_dump asks for each, so their catalogs exist and are empty.
-CREATE TABLE pg_catalog.pg_amop (oid oid, amopfamily oid);
+-- Kinds of object that a mirror never has. Tools ask for them, so their catalogs exist and are empty.
+CREATE TABLE pg_catalog.pg_amop ();
 
-CREATE TABLE pg_catalog.pg_amproc (oid oid, amprocfamily oid);
+CREATE TABLE pg_catalog.pg_amproc ();
 
-CREATE TABLE pg_catalog.pg_conversion (oid oid, conname name, connamespace oid, conowner oid);
+CREATE TABLE pg_catalog.pg_conversion ();
 
-CREATE TABLE pg_catalog.pg_db_role_setting (setdatabase oid, setrole oid, setconfig text[]);
+CREATE TABLE pg_catalog.pg_db_role_setting ();
 
-CREATE TABLE pg_catalog.pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl text[]);
+CREATE TABLE pg_catalog.pg_default_acl ();
 
-CREATE TABLE pg_catalog.pg_event_trigger (oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled "char", evttags text[]);
+CREATE TABLE pg_catalog.pg_event_trigger ();
 
-CREATE TABLE pg_catalog.pg_foreign_data_wrapper (
-  oid oid,
-  fdwname name,
-  fdwowner oid,
-  fdwhandler oid,
-  fdwvalidator oid,
-  fdwacl text[],
-  fdwoptions text[]
-);
+CREATE TABLE pg_catalog.pg_foreign_data_wrapper ();
 
-CREATE TABLE pg_catalog.pg_init_privs (objoid oid, classoid oid, objsubid int4, privtype "char", initprivs text[]);
+CREATE TABLE pg_catalog.pg_init_privs ();
 
-CREATE TABLE pg_catalog.pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
+CREATE TABLE pg_catalog.pg_largeobject_metadata ();
 
-CREATE TABLE pg_catalog.pg_seclabels (objoid oid, classoid oid, objsubid int4, provider text, label text);
+CREATE TABLE pg_catalog.pg_seclabels ();
 
-CREATE TABLE pg_catalog.pg_shseclabel (objoid oid, classoid oid, provider text, label text);
+CREATE TABLE pg_catalog.pg_shseclabel ();
 
-CREATE TABLE pg_catalog.pg_subscription (oid oid, subdbid oid, subname name, subowner oid);
+CREATE TABLE pg_catalog.pg_subscription ();
 
-CREATE TABLE pg_catalog.pg_transform (oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid);
+CREATE TABLE pg_catalog.pg_transform ();
+
+CREATE TABLE pg_catalog.pg_available_extension_versions ();
+
+CREATE TABLE pg_catalog.pg_available_extensions ();
+
+CREATE TABLE pg_catalog.pg_largeobject ();
+
+CREATE TABLE pg_catalog.pg_locks ();
+
+CREATE TABLE pg_catalog.pg_parameter_acl ();
+
+CREATE TABLE pg_catalog.pg_prepared_xacts ();
+
+CREATE TABLE pg_catalog.pg_publication_tables ();
+
+CREATE TABLE pg_catalog.pg_replication_origin ();
+
+CREATE TABLE pg_catalog.pg_replication_origin_status ();
+
+CREATE TABLE pg_catalog.pg_replication_slots ();
+
+CREATE TABLE pg_catalog.pg_rules ();
+
+CREATE TABLE pg_catalog.pg_seclabel ();
+
+CREATE TABLE pg_catalog.pg_sequences ();
+
+CREATE TABLE pg_catalog.pg_shdepend ();
+
+CREATE TABLE pg_catalog.pg_stat_replication ();
+
+CREATE TABLE pg_catalog.pg_stat_replication_slots ();
+
+CREATE TABLE pg_catalog.pg_stat_subscription ();
+
+CREATE TABLE pg_catalog.pg_stat_user_functions ();
+
+CREATE TABLE pg_catalog.pg_stat_wal_receiver ();
+
+CREATE TABLE pg_catalog.pg_stats ();
+
+CREATE TABLE pg_catalog.pg_stats_ext ();
+
+CREATE TABLE pg_catalog.pg_subscription_rel ();
+
+CREATE TABLE pg_catalog.pg_user_mapping ();
+
+CREATE TABLE pg_catalog.pg_user_mappings ();
+
+CREATE TABLE information_schema.check_constraints ();
+
+CREATE TABLE information_schema.column_options ();
+
+CREATE TABLE information_schema.domain_constraints ();
+
+CREATE TABLE information_schema.foreign_data_wrapper_options ();
+
+CREATE TABLE information_schema.foreign_data_wrappers ();
+
+CREATE TABLE information_schema.foreign_server_options ();
+
+CREATE TABLE information_schema.foreign_servers ();
+
+CREATE TABLE information_schema.foreign_table_options ();
+
+CREATE TABLE information_schema.foreign_tables ();
+
+CREATE TABLE information_schema.sequences ();
+
+CREATE TABLE information_schema.transforms ();
+
+CREATE TABLE information_schema.triggered_update_columns ();
+
+CREATE TABLE information_schema.triggers ();
+
+CREATE TABLE information_schema.user_mapping_options ();
+
+CREATE TABLE information_schema.user_mappings ();
 
 -- The source's own objects of these kinds are not mirrored, and PostgreSQL's are not listed.
-CREATE TABLE pg_catalog.pg_cast (oid oid, castsource oid, casttarget oid, castfunc oid, castcontext "char", castmethod "char");
+CREATE TABLE pg_catalog.pg_cast ();
 
-CREATE TABLE pg_catalog.pg_operator (
-  oid oid,
-  oprname name,
-  oprnamespace oid,
-  oprowner oid,
-  oprkind "char",
-  oprleft oid,
-  oprright oid,
-  oprcode oid
-);
+CREATE TABLE pg_catalog.pg_aggregate ();
 
-CREATE TABLE pg_catalog.pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
+CREATE TABLE pg_catalog.pg_operator ();
 
-CREATE TABLE pg_catalog.pg_ts_config (oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid);
+CREATE TABLE pg_catalog.pg_opfamily ();
 
-CREATE TABLE pg_catalog.pg_ts_dict (oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text);
+CREATE TABLE pg_catalog.pg_ts_config ();
 
-CREATE TABLE pg_catalog.pg_ts_parser (
-  oid oid,
-  prsname name,
-  prsnamespace oid,
-  prsstart oid,
-  prstoken oid,
-  prsend oid,
-  prsheadline oid,
-  prslextype oid
-);
+CREATE TABLE pg_catalog.pg_ts_dict ();
 
-CREATE TABLE pg_catalog.pg_ts_template (oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid);
+CREATE TABLE pg_catalog.pg_ts_parser ();
+
+CREATE TABLE pg_catalog.pg_ts_template ();
 
 -- No object has privileges of PostgreSQL's kind, not even by default.
 CREATE FUNCTION acldefault("char", oid) RETURNS text[] RETURN NULL;

@@ -80,12 +80,27 @@ SELECT
     WHEN t.typcategory IN ('D', 'T')
     OR t.typname = 'timetz' THEN least(coalesce(d.typtypmod, a.atttypmod) & 65535, 6)
   END AS datetime_precision,
+  CASE
+    WHEN t.typname IN ('text', 'varchar', 'bpchar') THEN coalesce((nullif(coalesce(d.typtypmod, a.atttypmod), -1) - 4) * 4, 1073741824)
+  END AS character_octet_length,
+  CASE
+    WHEN co.oid IS NOT NULL THEN current_database()
+  END AS collation_catalog,
+  cn.nspname AS collation_schema,
   co.collname AS collation_name,
+  CASE
+    WHEN d.oid IS NOT NULL THEN current_database()
+  END AS domain_catalog,
   dn.nspname AS domain_schema,
   d.typname AS domain_name,
   current_database() AS udt_catalog,
   tn.nspname AS udt_schema,
   t.typname AS udt_name,
+  a.attnum::text AS dtd_identifier,
+  'NO' AS is_self_referencing,
+  CASE
+    WHEN a.attidentity = '' THEN 'NO'
+  END AS identity_cycle,
   CASE
     WHEN a.attidentity = '' THEN 'NO'
     ELSE 'YES'
@@ -110,6 +125,7 @@ FROM
   JOIN pg_catalog.pg_type t ON t.oid = coalesce(d.typbasetype, a.atttypid)
   JOIN pg_catalog.pg_namespace tn ON tn.oid = t.typnamespace
   LEFT JOIN pg_catalog.pg_collation co ON co.oid = nullif(a.attcollation, 100)
+  LEFT JOIN pg_catalog.pg_namespace cn ON cn.oid = co.collnamespace
   LEFT JOIN pg_catalog.tidewater_generations g ON g.relation = a.attrelid
   AND g.number = a.attnum
 WHERE
@@ -134,7 +150,8 @@ SELECT
   table_name,
   'PRIMARY KEY'::varchar AS constraint_type,
   'NO'::varchar AS is_deferrable,
-  'NO'::varchar AS initially_deferred
+  'NO'::varchar AS initially_deferred,
+  'YES' AS enforced
 FROM
   pg_catalog.tidewater_key_columns
 WHERE
@@ -149,7 +166,8 @@ SELECT
   table_name,
   'FOREIGN KEY',
   is_deferrable,
-  initially_deferred
+  initially_deferred,
+  'YES'
 FROM
   pg_catalog.tidewater_foreign_key_columns
 WHERE
@@ -223,12 +241,175 @@ FROM
 WHERE
   ordinal = 1;
 
-CREATE TABLE information_schema.routines (
-  specific_schema name,
-  specific_name name,
-  routine_catalog name,
-  routine_schema name,
-  routine_name name,
-  routine_type varchar,
-  data_type varchar
-);
+CREATE VIEW information_schema.routines AS
+SELECT
+  current_database() AS specific_catalog,
+  n.nspname AS specific_schema,
+  p.proname || '_' || p.oid AS specific_name,
+  current_database() AS routine_catalog,
+  n.nspname AS routine_schema,
+  p.proname AS routine_name,
+  CASE p.prokind
+    WHEN 'f' THEN 'FUNCTION'
+  END AS routine_type,
+  CASE
+    WHEN t.typcategory = 'A'
+    AND t.typtype <> 'd' THEN 'ARRAY'
+    WHEN p.prorettype >= 16384 THEN 'USER-DEFINED'
+    ELSE nullif(format_type(p.prorettype, NULL), '???')
+  END AS data_type,
+  t.typname AS type_udt_name,
+  CASE l.lanname
+    WHEN 'sql' THEN 'SQL'
+    ELSE 'EXTERNAL'
+  END AS routine_body,
+  p.prosrc AS routine_definition,
+  upper(l.lanname) AS external_language,
+  CASE p.provolatile
+    WHEN 'i' THEN 'YES'
+    ELSE 'NO'
+  END AS is_deterministic,
+  CASE
+    WHEN p.prosecdef THEN 'DEFINER'
+    ELSE 'INVOKER'
+  END AS security_type
+FROM
+  pg_catalog.pg_proc p
+  JOIN pg_catalog.pg_namespace n ON n.oid = p.pronamespace
+  JOIN pg_catalog.pg_language l ON l.oid = p.prolang
+  LEFT JOIN pg_catalog.pg_type t ON t.oid = p.prorettype;
+
+CREATE VIEW information_schema.parameters AS
+SELECT
+  current_database() AS specific_catalog,
+  n.nspname AS specific_schema,
+  p.proname || '_' || p.oid AS specific_name,
+  a.place AS ordinal_position,
+  CASE coalesce(p.proargmodes[a.place], 'i')
+    WHEN 'b' THEN 'INOUT'
+    WHEN 'i' THEN 'IN'
+    WHEN 'v' THEN 'IN'
+    ELSE 'OUT'
+  END AS parameter_mode,
+  nullif(p.proargnames[a.place], '') AS parameter_name,
+  CASE
+    WHEN t.typcategory = 'A'
+    AND t.typtype <> 'd' THEN 'ARRAY'
+    WHEN a.type >= 16384 THEN 'USER-DEFINED'
+    ELSE nullif(format_type(a.type, NULL), '???')
+  END AS data_type,
+  t.typname AS udt_name
+FROM
+  pg_catalog.pg_proc p
+  JOIN pg_catalog.pg_namespace n ON n.oid = p.pronamespace
+  CROSS JOIN unnest(coalesce(p.proallargtypes, p.proargtypes::oid[])) WITH ORDINALITY a (type, place)
+  LEFT JOIN pg_catalog.pg_type t ON t.oid = a.type;
+
+-- Those of columns.
+CREATE VIEW information_schema.element_types AS
+SELECT
+  c.table_catalog AS object_catalog,
+  c.table_schema AS object_schema,
+  c.table_name AS object_name,
+  'TABLE' AS object_type,
+  c.dtd_identifier AS collection_type_identifier,
+  CASE
+    WHEN c.udt_schema = 'pg_catalog' THEN format_type(e.oid, NULL)
+    ELSE 'USER-DEFINED'
+  END AS data_type,
+  c.udt_catalog,
+  c.udt_schema,
+  e.typname AS udt_name,
+  'a' || c.dtd_identifier AS dtd_identifier
+FROM
+  information_schema.columns c
+  JOIN pg_catalog.pg_namespace n ON n.nspname = c.udt_schema
+  JOIN pg_catalog.pg_type t ON t.typname = c.udt_name
+  AND t.typnamespace = n.oid
+  JOIN pg_catalog.pg_type e ON e.oid = t.typelem
+WHERE
+  c.data_type = 'ARRAY';
+
+CREATE VIEW information_schema.domains AS
+SELECT
+  current_database() AS domain_catalog,
+  n.nspname AS domain_schema,
+  d.typname AS domain_name,
+  CASE
+    WHEN t.typcategory = 'A'
+    AND t.typtype <> 'd' THEN 'ARRAY'
+    WHEN t.oid >= 16384 THEN 'USER-DEFINED'
+    ELSE nullif(format_type(t.oid, NULL), '???')
+  END AS data_type,
+  current_database() AS udt_catalog,
+  tn.nspname AS udt_schema,
+  t.typname AS udt_name,
+  '1' AS dtd_identifier
+FROM
+  pg_catalog.pg_type d
+  JOIN pg_catalog.pg_namespace n ON n.oid = d.typnamespace
+  JOIN pg_catalog.pg_type t ON t.oid = d.typbasetype
+  JOIN pg_catalog.pg_namespace tn ON tn.oid = t.typnamespace;
+
+CREATE VIEW information_schema.character_sets AS
+SELECT
+  'UTF8' AS character_set_name,
+  'UCS' AS character_repertoire,
+  'UTF8' AS form_of_use,
+  current_database() AS default_collate_catalog;
+
+CREATE VIEW information_schema.collations AS
+SELECT
+  current_database() AS collation_catalog,
+  nspname AS collation_schema,
+  collname AS collation_name,
+  'NO PAD' AS pad_attribute
+FROM
+  pg_catalog.pg_collation
+  JOIN pg_catalog.pg_namespace n ON n.oid = collnamespace;
+
+CREATE VIEW information_schema.information_schema_catalog_name AS
+SELECT
+  current_database() AS catalog_name;
+
+CREATE VIEW information_schema.constraint_table_usage AS
+SELECT DISTINCT
+  table_catalog,
+  table_schema,
+  table_name,
+  constraint_catalog,
+  constraint_schema,
+  constraint_name
+FROM
+  information_schema.constraint_column_usage;
+
+-- Those of the current user.
+CREATE VIEW information_schema.table_privileges AS
+SELECT
+  'tidewater' AS grantor,
+  current_user AS grantee,
+  current_database() AS table_catalog,
+  nspname AS table_schema,
+  relname AS table_name,
+  'SELECT' AS privilege_type,
+  'NO' AS is_grantable,
+  'YES' AS with_hierarchy
+FROM
+  pg_catalog.pg_class c
+  JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+WHERE
+  relkind NOT IN ('i', 'c')
+  AND has_table_privilege(c.oid, 'SELECT');
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT
+  grantor,
+  grantee,
+  table_catalog,
+  table_schema,
+  table_name,
+  privilege_type,
+  is_grantable,
+  with_hierarchy
+FROM
+  information_schema.table_privileges;

@@ -1,139 +1,71 @@
--- What clients read of PostgreSQL 15's catalog. SystemSchema parses this file, and CatalogRows fills the tables.
+-- PostgreSQL 15's catalog. SystemSchema parses this file, and CatalogRows fills the tables. Each relation has the columns in
+-- postgres_catalogs.txt, so a table lists only defaults and further columns, and a view only the columns that are not null.
 -- A table that nothing fills is empty, because a mirror has no such objects. A column has a default only if that is true
 -- of every row that leaves it alone, and is otherwise null. The session computes each function whose language is internal.
-CREATE TABLE pg_catalog.pg_namespace (oid oid, nspname name, nspowner oid DEFAULT 10, nspacl text[]);
+CREATE TABLE pg_catalog.pg_namespace (nspowner oid DEFAULT 10);
 
 CREATE TABLE pg_catalog.pg_class (
-  oid oid,
-  relname name,
-  relnamespace oid,
-  reltype oid,
   reloftype oid DEFAULT 0,
   relowner oid DEFAULT 10,
   relam oid DEFAULT 0,
-  relfilenode oid,
   reltablespace oid DEFAULT 0,
-  relpages int4,
-  reltuples float4,
-  relallvisible int4,
-  reltoastrelid oid,
   relhasindex bool DEFAULT false,
   relisshared bool DEFAULT false,
   relpersistence "char" DEFAULT 'p',
-  relkind "char",
-  relnatts int2,
   relchecks int2 DEFAULT 0,
   relhasrules bool DEFAULT false,
   relhastriggers bool DEFAULT false,
-  relhassubclass bool,
   relrowsecurity bool DEFAULT false,
   relforcerowsecurity bool DEFAULT false,
   relispopulated bool DEFAULT true,
-  relreplident "char",
   relispartition bool DEFAULT false,
-  relrewrite oid DEFAULT 0,
-  relacl text[],
-  reloptions text[],
-  relpartbound text,
-  relfrozenxid oid,
-  relminmxid oid
+  relrewrite oid DEFAULT 0
 );
 
 CREATE TABLE pg_catalog.pg_attribute (
-  attrelid oid,
-  attname name,
-  atttypid oid,
   attstattarget int4 DEFAULT '-1',
-  attlen int2,
-  attnum int2,
   attndims int4 DEFAULT 0,
   attcacheoff int4 DEFAULT '-1',
-  atttypmod int4,
-  attbyval bool,
-  attalign "char",
-  attstorage "char",
   attcompression "char" DEFAULT '',
-  attnotnull bool,
   atthasdef bool DEFAULT false,
-  atthasmissing bool,
   attidentity "char" DEFAULT '',
   attgenerated "char" DEFAULT '',
   attisdropped bool DEFAULT false,
   attislocal bool DEFAULT true,
-  attinhcount int4 DEFAULT 0,
-  attcollation oid,
-  attacl text[],
-  attoptions text[],
-  attfdwoptions text[],
-  attmissingval text[]
+  attinhcount int4 DEFAULT 0
 );
 
 CREATE TABLE pg_catalog.pg_type (
-  oid oid,
-  typname name,
   typnamespace oid DEFAULT 11,
   typowner oid DEFAULT 10,
-  typlen int2,
-  typbyval bool,
-  typtype "char",
-  typcategory "char",
-  typispreferred bool,
   typisdefined bool DEFAULT true,
   typdelim "char" DEFAULT ',',
   typrelid oid DEFAULT 0,
   typelem oid DEFAULT 0,
   typarray oid DEFAULT 0,
-  typinput name,
-  typoutput name,
-  typreceive name,
-  typsend name,
-  typalign "char",
-  typstorage "char",
   typnotnull bool DEFAULT false,
   typbasetype oid DEFAULT 0,
   typtypmod int4 DEFAULT '-1',
-  typndims int4 DEFAULT 0,
-  typcollation oid,
-  typdefaultbin text,
-  typdefault text,
-  typacl text[]
+  typndims int4 DEFAULT 0
 );
 
 CREATE TABLE pg_catalog.pg_index (
-  indexrelid oid,
-  indrelid oid,
-  indnatts int2,
-  indnkeyatts int2,
   indisunique bool DEFAULT true,
   indnullsnotdistinct bool DEFAULT false,
   indisprimary bool DEFAULT true,
   indisexclusion bool DEFAULT false,
   indimmediate bool DEFAULT true,
-  indisclustered bool,
   indisvalid bool DEFAULT true,
-  indcheckxmin bool,
   indisready bool DEFAULT true,
-  indislive bool DEFAULT true,
-  indisreplident bool,
-  indkey int2vector,
-  indcollation oidvector,
-  indclass oidvector,
-  indoption int2vector,
-  indexprs text,
-  indpred text
+  indislive bool DEFAULT true
 );
 
 CREATE TABLE pg_catalog.pg_constraint (
-  oid oid,
-  conname name,
-  connamespace oid,
   contype "char" DEFAULT 'p',
   condeferrable bool DEFAULT false,
   condeferred bool DEFAULT false,
   convalidated bool DEFAULT true,
-  conrelid oid,
   contypid oid DEFAULT 0,
-  conindid oid,
   conparentid oid DEFAULT 0,
   confrelid oid DEFAULT 0,
   confupdtype "char" DEFAULT ' ',
@@ -141,31 +73,20 @@ CREATE TABLE pg_catalog.pg_constraint (
   confmatchtype "char" DEFAULT ' ',
   conislocal bool DEFAULT true,
   coninhcount int4 DEFAULT 0,
-  connoinherit bool DEFAULT true,
-  conkey int2[],
-  confkey int2[],
-  conbin text
+  connoinherit bool DEFAULT true
 );
 
-CREATE TABLE pg_catalog.pg_am (oid oid, amname name, amhandler name, amtype "char");
+CREATE TABLE pg_catalog.pg_am ();
 
 CREATE TABLE pg_catalog.pg_collation (
-  oid oid,
-  collname name,
   collnamespace oid DEFAULT 11,
   collowner oid DEFAULT 10,
   collprovider "char" DEFAULT 'c',
   collisdeterministic bool DEFAULT true,
-  collencoding int4 DEFAULT '-1',
-  collcollate text,
-  collctype text,
-  colliculocale text,
-  collversion text
+  collencoding int4 DEFAULT '-1'
 );
 
 CREATE TABLE pg_catalog.pg_database (
-  oid oid,
-  datname name,
   datdba oid DEFAULT 10,
   encoding int4 DEFAULT 6,
   datlocprovider "char" DEFAULT 'c',
@@ -174,16 +95,10 @@ CREATE TABLE pg_catalog.pg_database (
   datconnlimit int4 DEFAULT '-1',
   dattablespace oid DEFAULT 1663,
   datcollate text DEFAULT 'C',
-  datctype text DEFAULT 'C.UTF-8',
-  daticulocale text,
-  datacl text[],
-  datfrozenxid oid,
-  datminmxid oid,
-  datcollversion text
+  datctype text DEFAULT 'C.UTF-8'
 );
 
 CREATE TABLE pg_catalog.pg_roles (
-  rolname name,
   rolsuper bool DEFAULT false,
   rolinherit bool DEFAULT true,
   rolcreaterole bool DEFAULT false,
@@ -192,206 +107,65 @@ CREATE TABLE pg_catalog.pg_roles (
   rolreplication bool DEFAULT false,
   rolconnlimit int4 DEFAULT '-1',
   rolpassword text DEFAULT '********',
-  rolvaliduntil timestamptz,
-  rolbypassrls bool DEFAULT false,
-  rolconfig text[],
-  oid oid
+  rolbypassrls bool DEFAULT false
 );
 
-CREATE TABLE pg_catalog.pg_settings (
-  name text,
-  setting text,
-  unit text,
-  category text,
-  short_desc text,
-  context text,
-  vartype text,
-  source text
-);
+CREATE TABLE pg_catalog.pg_settings ();
 
-CREATE TABLE pg_catalog.pg_stat_activity (
-  datname name,
-  pid int4,
-  usename name,
-  application_name text,
-  client_addr text,
-  backend_start timestamptz,
-  xact_start timestamptz,
-  query_start timestamptz,
-  wait_event_type text,
-  wait_event text,
-  state text,
-  query text,
-  backend_type text DEFAULT 'client backend',
-  lane text,
-  node text
-);
+CREATE TABLE pg_catalog.pg_stat_activity (backend_type text DEFAULT 'client backend', lane text, node text);
 
-CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
+CREATE TABLE pg_catalog.pg_attrdef ();
 
-CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
+CREATE TABLE pg_catalog.pg_auth_members ();
 
-CREATE TABLE pg_catalog.pg_depend (
-  classid oid,
-  objid oid,
-  objsubid int4,
-  refclassid oid,
-  refobjid oid,
-  refobjsubid int4,
-  deptype "char"
-);
+CREATE TABLE pg_catalog.pg_depend ();
 
-CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int4, description text);
+CREATE TABLE pg_catalog.pg_description ();
 
-CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, description text);
+CREATE TABLE pg_catalog.pg_shdescription ();
 
-CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder float4, enumlabel name);
+CREATE TABLE pg_catalog.pg_enum ();
 
-CREATE TABLE pg_catalog.pg_extension (
-  oid oid,
-  extname name,
-  extowner oid,
-  extnamespace oid,
-  extrelocatable bool,
-  extversion text,
-  extconfig oid[],
-  extcondition text[]
-);
+CREATE TABLE pg_catalog.pg_extension ();
 
-CREATE TABLE pg_catalog.pg_foreign_server (
-  oid oid,
-  srvname name,
-  srvowner oid,
-  srvfdw oid,
-  srvoptions text[],
-  srvtype text,
-  srvversion text,
-  srvacl text[]
-);
+CREATE TABLE pg_catalog.pg_foreign_server ();
 
-CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
+CREATE TABLE pg_catalog.pg_foreign_table ();
 
-CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool);
+CREATE TABLE pg_catalog.pg_inherits ();
 
-CREATE TABLE pg_catalog.pg_language (
-  oid oid,
-  lanname name,
-  lanowner oid,
-  lanispl bool,
-  lanpltrusted bool,
-  lanplcallfoid oid,
-  laninline oid,
-  lanvalidator oid,
-  lanacl text[]
-);
+CREATE TABLE pg_catalog.pg_language (lanowner oid DEFAULT 10);
 
-CREATE TABLE pg_catalog.pg_matviews (
-  schemaname name,
-  matviewname name,
-  matviewowner name,
-  tablespace name,
-  hasindexes bool,
-  ispopulated bool,
-  definition text
-);
+CREATE TABLE pg_catalog.pg_matviews ();
 
-CREATE TABLE pg_catalog.pg_opclass (
-  oid oid,
-  opcmethod oid,
-  opcname name,
-  opcnamespace oid,
-  opcowner oid,
-  opcfamily oid,
-  opcintype oid,
-  opcdefault bool
-);
+CREATE TABLE pg_catalog.pg_opclass ();
 
-CREATE TABLE pg_catalog.pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector, partclass oidvector);
+CREATE TABLE pg_catalog.pg_partitioned_table ();
 
-CREATE TABLE pg_catalog.pg_policy (
-  oid oid,
-  polname name,
-  polrelid oid,
-  polcmd "char",
-  polpermissive bool,
-  polroles oid[],
-  polqual text,
-  polwithcheck text
-);
+CREATE TABLE pg_catalog.pg_policy ();
 
-CREATE TABLE pg_catalog.pg_proc (
-  oid oid,
-  proname name,
-  pronamespace oid,
-  proowner oid,
-  prolang oid,
-  prokind "char",
-  proretset bool,
-  provolatile "char",
-  pronargs int2,
-  prorettype oid,
-  proargtypes oidvector,
-  proallargtypes oid[],
-  proargmodes "char" [],
-  proargnames text[],
-  prosrc text,
-  proacl text[]
-);
+CREATE TABLE pg_catalog.pg_proc (pronamespace oid DEFAULT 11, proowner oid DEFAULT 10);
 
-CREATE TABLE pg_catalog.pg_publication (
-  oid oid,
-  pubname name,
-  pubowner oid,
-  puballtables bool,
-  pubinsert bool,
-  pubupdate bool,
-  pubdelete bool,
-  pubtruncate bool,
-  pubviaroot bool
-);
+-- What the functions that describe a function give.
+CREATE TABLE pg_catalog.tidewater_functions (oid oid, visible bool, result text, arguments text, identity_arguments text, body text);
 
-CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
+CREATE TABLE pg_catalog.pg_publication ();
 
-CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector);
+CREATE TABLE pg_catalog.pg_publication_namespace ();
 
-CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid);
+CREATE TABLE pg_catalog.pg_publication_rel ();
 
-CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char", is_instead bool);
+CREATE TABLE pg_catalog.pg_range ();
 
-CREATE TABLE pg_catalog.pg_sequence (
-  seqrelid oid,
-  seqtypid oid,
-  seqstart int8,
-  seqincrement int8,
-  seqmax int8,
-  seqmin int8,
-  seqcache int8,
-  seqcycle bool
-);
+CREATE TABLE pg_catalog.pg_rewrite ();
 
-CREATE TABLE pg_catalog.pg_statistic_ext (
-  oid oid,
-  stxrelid oid,
-  stxname name,
-  stxnamespace oid,
-  stxowner oid,
-  stxstattarget int4,
-  stxkeys int2vector,
-  stxkind "char" []
-);
+CREATE TABLE pg_catalog.pg_sequence ();
 
-CREATE TABLE pg_catalog.pg_tablespace (oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]);
+CREATE TABLE pg_catalog.pg_statistic_ext ();
 
-CREATE TABLE pg_catalog.pg_trigger (
-  oid oid,
-  tgrelid oid,
-  tgparentid oid,
-  tgname name,
-  tgfoid oid,
-  tgenabled "char",
-  tgisinternal bool,
-  tgconstraint oid
-);
+CREATE TABLE pg_catalog.pg_tablespace (spcowner oid DEFAULT 10);
+
+CREATE TABLE pg_catalog.pg_trigger ();
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT
@@ -434,20 +208,69 @@ WHERE
   ordinal = 1;
 
 -- The source's statistics are not mirrored.
-CREATE VIEW pg_catalog.pg_stat_user_tables AS
+CREATE VIEW pg_catalog.pg_stat_all_tables AS
 SELECT
   c.oid AS relid,
   n.nspname AS schemaname,
   c.relname,
-  NULL::int8 AS n_live_tup,
-  NULL::int8 AS n_dead_tup,
-  NULL::timestamptz AS last_analyze,
-  NULL::timestamptz AS last_autoanalyze
+  c.reltuples AS n_live_tup
 FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 WHERE
   c.relkind IN ('r', 'p');
+
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+SELECT
+  relid,
+  schemaname,
+  relname,
+  n_live_tup
+FROM
+  pg_catalog.pg_stat_all_tables;
+
+CREATE VIEW pg_catalog.pg_statio_all_tables AS
+SELECT
+  relid,
+  schemaname,
+  relname
+FROM
+  pg_catalog.pg_stat_all_tables;
+
+CREATE VIEW pg_catalog.pg_statio_user_tables AS
+SELECT
+  relid,
+  schemaname,
+  relname
+FROM
+  pg_catalog.pg_stat_all_tables;
+
+CREATE VIEW pg_catalog.pg_stat_all_indexes AS
+SELECT
+  indrelid AS relid,
+  indexrelid,
+  schema_name AS schemaname,
+  table_name AS relname,
+  key_name AS indexrelname
+FROM
+  pg_catalog.tidewater_key_columns
+  JOIN pg_catalog.pg_index ON indexrelid = index_oid
+WHERE
+  ordinal = 1;
+
+CREATE VIEW pg_catalog.pg_stat_user_indexes AS
+SELECT
+  relid,
+  indexrelid,
+  schemaname,
+  relname,
+  indexrelname
+FROM
+  pg_catalog.pg_stat_all_indexes;
+
+CREATE TABLE pg_catalog.pg_policies ();
+
+CREATE TABLE pg_catalog.pg_timezone_names ();
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT
@@ -528,6 +351,10 @@ CREATE FUNCTION pg_sleep(float8) RETURNS text LANGUAGE internal;
 
 CREATE FUNCTION "#user_types" () RETURNS json LANGUAGE internal;
 
+CREATE FUNCTION "#user_functions" () RETURNS json LANGUAGE internal;
+
+CREATE FUNCTION "#relation_id" (text, text) RETURNS oid LANGUAGE internal;
+
 CREATE FUNCTION pg_backend_pid() RETURNS int4 LANGUAGE internal;
 
 CREATE FUNCTION pg_cancel_backend(int4) RETURNS bool LANGUAGE internal;
@@ -547,11 +374,51 @@ CREATE FUNCTION pg_encoding_to_char (int4) RETURNS name RETURN CASE
   WHEN $1 < 0 THEN ''
 END;
 
+CREATE FUNCTION pg_char_to_encoding (name) RETURNS int4 RETURN CASE
+  WHEN $1 IN ('UTF8', 'utf8') THEN 6
+END;
+
+CREATE VIEW pg_catalog.tidewater_available_extensions AS
+SELECT
+  name,
+  default_version,
+  comment
+FROM
+  pg_catalog.pg_available_extensions;
+
+CREATE FUNCTION pg_available_extensions () RETURNS SETOF tidewater_available_extensions LANGUAGE internal;
+
 CREATE FUNCTION pg_my_temp_schema() RETURNS oid RETURN 0;
 
 CREATE FUNCTION pg_is_other_temp_schema(oid) RETURNS bool RETURN $1 <> $1;
 
-CREATE FUNCTION pg_client_encoding() RETURNS name RETURN 'UTF8';
+CREATE FUNCTION pg_client_encoding() RETURNS name RETURN current_setting('client_encoding');
+
+CREATE FUNCTION getdatabaseencoding () RETURNS name RETURN 'UTF8';
+
+CREATE FUNCTION pg_show_all_settings () RETURNS SETOF pg_settings LANGUAGE internal;
+
+CREATE TABLE pg_catalog.tidewater_keywords (word text, catcode "char", barelabel bool, catdesc text, baredesc text);
+
+CREATE FUNCTION pg_get_keywords() RETURNS SETOF tidewater_keywords LANGUAGE internal;
+
+CREATE FUNCTION to_regrole(text) RETURNS regrole RETURN (
+  SELECT
+    max(oid)
+  FROM
+    pg_catalog.pg_roles
+  WHERE
+    rolname = "#name_part" ($1, 1)
+);
+
+CREATE FUNCTION to_regnamespace(text) RETURNS regnamespace RETURN (
+  SELECT
+    max(oid)
+  FROM
+    pg_catalog.pg_namespace
+  WHERE
+    nspname = "#name_part" ($1, 1)
+);
 
 CREATE FUNCTION pg_get_userbyid(oid) RETURNS name RETURN (
   SELECT
@@ -589,7 +456,14 @@ CREATE FUNCTION pg_collation_is_visible(oid) RETURNS bool RETURN (
     c.oid = $1
 );
 
-CREATE FUNCTION pg_function_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
+CREATE FUNCTION pg_function_is_visible(oid) RETURNS bool RETURN (
+  SELECT
+    bool_or(visible)
+  FROM
+    pg_catalog.tidewater_functions
+  WHERE
+    oid = $1
+);
 
 -- These take the first of an array, since max() must compare texts, which some encodings refuse.
 CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text RETURN (
@@ -793,8 +667,13 @@ CREATE FUNCTION pg_has_role(name, text) RETURNS bool RETURN coalesce(
   END
 );
 
+CREATE FUNCTION pg_has_role(oid, text) RETURNS bool RETURN pg_has_role(pg_get_userbyid($1), $2);
+
 CREATE FUNCTION pg_has_role(name, name, text) RETURNS bool RETURN "#own_user" ($1)
 AND pg_has_role($2, $3);
+
+CREATE FUNCTION has_database_privilege(text, text, text) RETURNS bool RETURN "#own_user" ($1)
+AND has_database_privilege($2, $3);
 
 CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2 COLLATE "C") = 'CONNECT';
 
@@ -825,13 +704,53 @@ CREATE FUNCTION pg_get_viewdef(regclass) RETURNS text RETURN (
 
 CREATE FUNCTION pg_get_viewdef(regclass, bool) RETURNS text RETURN pg_get_viewdef($1);
 
--- Sequences, triggers and the like are not mirrored.
-CREATE FUNCTION shobj_description(oid, name) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_function_result(oid) RETURNS text RETURN (
+  SELECT
+    "#as_printed" ((array_agg(result)) [1])
+  FROM
+    pg_catalog.tidewater_functions
+  WHERE
+    oid = $1
+);
 
-CREATE FUNCTION pg_get_serial_sequence(text, text) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_function_arguments(oid) RETURNS text RETURN (
+  SELECT
+    "#as_printed" ((array_agg(arguments)) [1])
+  FROM
+    pg_catalog.tidewater_functions
+  WHERE
+    oid = $1
+);
+
+CREATE FUNCTION pg_get_function_identity_arguments(oid) RETURNS text RETURN (
+  SELECT
+    "#as_printed" ((array_agg(identity_arguments)) [1])
+  FROM
+    pg_catalog.tidewater_functions
+  WHERE
+    oid = $1
+);
+
+CREATE FUNCTION pg_get_function_sqlbody (oid) RETURNS text RETURN (
+  SELECT
+    "#as_printed" ((array_agg(body)) [1])
+  FROM
+    pg_catalog.tidewater_functions
+  WHERE
+    oid = $1
+);
+
+CREATE TABLE pg_catalog.tidewater_partitions (oid oid, ancestors oid[]);
 
 CREATE FUNCTION pg_partition_ancestors(regclass) RETURNS regclass RETURN unnest(
-  ARRAY(
+  (
+    SELECT
+      ancestors
+    FROM
+      pg_catalog.tidewater_partitions
+    WHERE
+      oid = $1::oid
+  ) || ARRAY(
     SELECT
       oid
     FROM
@@ -839,10 +758,29 @@ CREATE FUNCTION pg_partition_ancestors(regclass) RETURNS regclass RETURN unnest(
     WHERE
       oid = $1::oid
       AND relkind = 'p'
+      AND NOT relispartition
   )
 );
 
-CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN NULL;
+CREATE TABLE pg_catalog.tidewater_partition_keys (oid oid, definition text);
+
+CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN (
+  SELECT
+    (array_agg(definition)) [1]
+  FROM
+    pg_catalog.tidewater_partition_keys
+  WHERE
+    oid = $1
+);
+
+-- Sequences, triggers and the like are not mirrored.
+CREATE FUNCTION shobj_description(oid, name) RETURNS text RETURN NULL;
+
+CREATE FUNCTION pg_get_serial_sequence(text, text) RETURNS text RETURN NULL;
+
+CREATE FUNCTION pg_get_partition_constraintdef (oid) RETURNS text RETURN NULL;
+
+CREATE FUNCTION pg_operator_is_visible(oid) RETURNS bool RETURN NULL;
 
 CREATE FUNCTION pg_get_ruledef(oid, bool) RETURNS text RETURN NULL;
 
@@ -850,8 +788,8 @@ CREATE FUNCTION pg_get_triggerdef(oid, bool) RETURNS text RETURN NULL;
 
 CREATE FUNCTION pg_get_statisticsobjdef_columns (oid) RETURNS text RETURN NULL;
 
-CREATE FUNCTION pg_get_function_result(oid) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_ruledef(oid) RETURNS text RETURN NULL;
 
-CREATE FUNCTION pg_get_function_arguments(oid) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_triggerdef(oid) RETURNS text RETURN NULL;
 
 CREATE FUNCTION pg_tablespace_location(oid) RETURNS text RETURN NULL;

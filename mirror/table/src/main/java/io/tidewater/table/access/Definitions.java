@@ -4,13 +4,14 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The source's functions and views at one position. Entries are parsed when first used. Any thread may call. */
+/** The source's functions, views and domains at one position. Entries are parsed when first used. Any thread may call. */
 public final class Definitions {
     public static final Definitions NONE = new Definitions(Attributes.NONE);
 
@@ -20,7 +21,8 @@ public final class Definitions {
     public Definitions(Attributes database) {
         entries = Attributes.NONE
                 .withTopic(SourceFunction.TOPIC, database.topic(SourceFunction.TOPIC))
-                .withTopic(SourceView.TOPIC, database.topic(SourceView.TOPIC));
+                .withTopic(SourceView.TOPIC, database.topic(SourceView.TOPIC))
+                .withTopic(SourceDomain.TOPIC, database.topic(SourceDomain.TOPIC));
         functions = Suppliers.memoize(() -> Multimaps.index(SourceFunction.all(entries), SourceFunction::name));
     }
 
@@ -35,6 +37,10 @@ public final class Definitions {
 
     public Optional<SourceFunction> function(long oid) {
         return SourceFunction.find(entries, oid);
+    }
+
+    public Optional<SourceDomain> domain(String schema, String name) {
+        return SourceDomain.find(entries, schema, name);
     }
 
     public Optional<SourceView> view(long oid) {

@@ -19,6 +19,7 @@ import java.util.Optional;
  * @param obstacle why it cannot be called here, if its declaration tells
  * @param sql present unless there is an obstacle
  * @param body empty also from DDL that may have outdated it until it is described again
+ * @param declaration what the catalog shows. It is empty while the function is doubted.
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record SourceFunction(
@@ -30,7 +31,8 @@ public record SourceFunction(
         List<Signature> builtIns,
         Optional<String> obstacle,
         Optional<Sql> sql,
-        Optional<Body> body) {
+        Optional<Body> body,
+        Optional<Declaration> declaration) {
     public static final String TOPIC = "functions";
 
     /** How {@code functions.sql} begins that obstacle. */
@@ -91,11 +93,27 @@ public record SourceFunction(
      */
     public record Body(SourceView.Definition definition, boolean quoted, String label, List<String> defaults) {}
 
+    /** @param catalog the columns of {@code pg_proc} that name no other object */
+    public record Declaration(
+            String language, Declared result, List<Argument> arguments, Map<String, String> catalog) {}
+
+    /** @param mode as in {@code proargmodes} */
+    public record Argument(String name, char mode, Declared type) {}
+
+    /**
+     * A type as it was declared, which may be a domain.
+     *
+     * @param name as {@code format_type} prints it, with its schema unless it is built in
+     * @param builtInOid its oid if it is one of PostgreSQL's own, or else 0
+     * @param relation the oid of the table or view whose rows, or arrays of them, have this type, or 0
+     */
+    public record Declared(String name, long builtInOid, long relation) {}
+
     /** A function that a stored text calls, with the name that it had when the text was printed. */
     public record Ref(long oid, String namespace, String name) {}
 
     public SourceFunction with(Optional<Body> other) {
-        return new SourceFunction(oid, stamp, namespace, name, signature, builtIns, obstacle, sql, other);
+        return new SourceFunction(oid, stamp, namespace, name, signature, builtIns, obstacle, sql, other, declaration);
     }
 
     public Optional<String> extension() {
@@ -105,7 +123,16 @@ public record SourceFunction(
     /** Its name and parameters alone, for the function with an oid. */
     public SourceFunction doubted(long id) {
         return new SourceFunction(
-                id, stamp, namespace, name, signature, builtIns, Optional.empty(), Optional.empty(), Optional.empty());
+                id,
+                stamp,
+                namespace,
+                name,
+                signature,
+                builtIns,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     /** Whether calls must wait until capture has described it again. */

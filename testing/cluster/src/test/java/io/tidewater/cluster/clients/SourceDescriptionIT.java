@@ -103,6 +103,10 @@ class SourceDescriptionIT {
                 "SELECT datetime_precision, character_maximum_length, numeric_precision, collation_name FROM information_schema.columns WHERE table_name = 'sizes' ORDER BY ordinal_position",
                 "SELECT datcollate, datctype, datlocprovider FROM pg_database WHERE datname = current_database()",
                 "SELECT pg_typeof(id) FROM leads",
+                "SELECT any_value(nullif(note, 'x')), any_value(id ORDER BY id DESC), any_value(id * 1.5) FILTER (WHERE id = 1), any_value(ARRAY[1]) FROM leads",
+                "SELECT any_value(nullif(note, 'x')) OVER (ORDER BY id) FROM leads ORDER BY id",
+                "SET TimeZone = 'Asia/Tokyo'; SELECT timestamp '2024-01-01' AT LOCAL, timestamptz '2024-01-01Z' AT LOCAL",
+                "SELECT j::int FROM unnest(ARRAY['null', '1']::jsonb[]) j",
                 "SELECT power(b, e) FROM unnest('{10, 7.2, -0.003, 123456789.123456789123, 0.9999, 10000, 0}'::numeric[]) b, unnest('{-20, 5, 0, 1.000, 31}'::numeric[]) e WHERE b <> 0 OR e > 0 ORDER BY b, e"
             })
     void theAnswerIsThatOfTheSource(String query) {
@@ -136,7 +140,7 @@ class SourceDescriptionIT {
     @Test
     void whatTheMirrorDoesNotKnowIsNull() {
         assertThat(psql(live(), """
-                SELECT num_nonnulls(n_live_tup, n_dead_tup, reltuples, relpages, relhastriggers, relhassubclass, reltype)
+                SELECT num_nonnulls(seq_scan, n_dead_tup, relallvisible, relpages, relhastriggers, relhassubclass, reltype)
                 FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE c.relname = 'facts'""").succeeded().out()).isEqualTo("0\n");
     }
 

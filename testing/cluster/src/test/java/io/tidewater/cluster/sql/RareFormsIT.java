@@ -683,8 +683,17 @@ class RareFormsIT {
     }
 
     @Test
-    void aZoneGivenAsAnIntervalIsRefused() {
-        assertRefused("SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE");
+    void aZoneMayBeGivenAsAnInterval() throws SQLException {
+        for (String zone : List.of(
+                "'+05:30' HOUR TO MINUTE",
+                "'-00:20' HOUR TO MINUTE",
+                "'+00:00' HOUR TO MINUTE",
+                "'-3' HOUR",
+                "'2 hours'")) {
+            onBoth("SET TIME ZONE INTERVAL " + zone);
+            assertSame("SHOW TimeZone", "SELECT timestamptz '2024-01-01Z'::text");
+        }
+        assertRefused("SET TIME ZONE INTERVAL '1 second'");
     }
 
     @Test

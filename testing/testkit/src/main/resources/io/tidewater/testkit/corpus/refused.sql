@@ -8,9 +8,7 @@ SELECT to_number('1,000,000', 'FM9G999G999')
 SELECT to_char(0, 'FM0,S')
 SELECT to_char(5, '999 (99)'), to_char(5, 'RN')
 SELECT ' 1 '::json#>'{}'
-SELECT id, count(*) OVER (ORDER BY i4 RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING), count(*) OVER (ORDER BY ts RANGE '1 month' PRECEDING) FROM edges
 SELECT (SELECT * FROM (SELECT 1 AS one) t), interval '1' year, interval '1 2' day to hour
-SELECT id, count(*) OVER (ORDER BY shipped_at DESC RANGE '1 month' PRECEDING) FROM orders
 SELECT date '2024-01-01' + 2000000000
 SELECT id, ntile(a) OVER (ORDER BY id) FROM pairs
 SELECT t IS NULL, t IS NOT NULL, (parent_id, subject) IS NULL, ROW(ROW(NULL)) IS NULL FROM accounts a LEFT JOIN (SELECT id, account_id, parent_id, subject FROM tickets) t ON t.account_id = a.id

@@ -1,0 +1,33 @@
+# Catalogs for any tool
+
+## The problem
+
+ADBC, ActiveRecord, Sequelize, Malloy and drizzle-kit each stopped at one missing column, type or function. The catalogs had been written for the clients tried so far.
+Each statement also built every row of each catalog that it named, so a tool that asks table by table took quadratic time: 2 to 13 s a question beside 1,109 tables, on a busy machine.
+
+## Columns
+
+`postgres_catalogs.txt` is PostgreSQL 15's own list of columns, from `pg_attribute` with domains replaced by their bases. The SQL files declare only defaults and the columns that are not null, so none can be
+forgotten, and `ToolsIT` compares every catalog with a real server's. `keywords.txt` and `support_functions.txt` come from `pg_get_keywords()` and `pg_proc` in the same way.
+
+Making every undeclared catalog empty would have been shorter. It lost because an empty `pg_prepared_statements` or `column_privileges` is a wrong answer. A catalog is empty only where that is declared.
+
+Running the real tools found two more gaps behind the first. ADBC lists a table's columns without `ORDER BY`, so `pg_attribute` now lends its order to a query. TypeORM casts computed names to `regtype`, and the error for an unknown type was raised for known ones too. That error now depends on its own argument.
+
+## One table
+
+| option | outcome |
+|---|---|
+| Cache every catalog whole | Not built. Each question would still hand all columns to the executor, and the first after any DDL would build them. |
+| Rewrite the views to take a table's name | Not built. It helps only the statements that use those views. |
+| Use the filters and semi-joins that pushdown already derives | Chosen. `oid` became filterable, and a `regclass` constant is looked up before the run. Scans are filled narrowest first. |
+
+## Partitions
+
+A polled list of names would have been simplest, but after two partitions swap names it gives another's rows for a second. Capture already has each partition's bounds as of each commit, so the names travel with those.
+They are an attribute of the database and not of the table, so that a new partition is no new version of the table's schema.
+
+## Rolling windows
+
+A month before 30 March 01:00 is earlier than a month before 29 March 23:00. PostgreSQL never moves a frame's start back, so its bound is the farthest that any row so far has reached. Without that running
+maximum, DuckDB differed in one row of 403. For a frame's end, PostgreSQL's answer depends on whether the aggregate restarts, so that case is refused, but only when the rows really have it.

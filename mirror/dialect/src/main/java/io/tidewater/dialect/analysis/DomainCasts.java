@@ -1,0 +1,83 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Decimals;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.TypeName;
+import io.tidewater.pgsql.type.UserType;
+import io.tidewater.table.schema.SourceDomain;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Casts to the source's domains. The result has the base type, once it has passed the domain's constraints. */
+record DomainCasts(ExpressionAnalyzer expressions) {
+    /** Empty unless the type is a domain. */
+    Optional<Expr> analyze(Node.Cast cast) {
+        TypeName name = cast.type();
+        Catalog catalog = expressions.analysis.catalog;
+        if (name.array() || !name.modifiers().isEmpty() || SqlTypes.find(name).isPresent()) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(name.schema())
+                .or(() -> catalog.schemaOfType(name.name()))
+                .flatMap(schema -> catalog.domain(schema, name.name()))
+                .map(domain -> checked(asBase(cast, domain), name.name(), domain));
+    }
+
+    private Expr asBase(Node.Cast cast, SourceDomain domain) {
+        domain.obstacle().ifPresent(reason -> {
+            throw new PgException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a cast to domain \"%s\" cannot be made here: %s"
+                            .formatted(cast.type().name(), reason));
+        });
+        SqlType base = SqlType.parse(domain.base());
+        TypeName name = base.scalar().identity() instanceof UserType user
+                ? new TypeName(user.schema(), user.typeName(), List.of(), List.of(), base.is(Kind.ARRAY))
+                : TypeName.parse(domain.base());
+        Expr value = new CastAnalyzer(expressions).analyze(new Node.Cast(cast.value(), name));
+        expressions.analysis.types.noteCastToDomain(value.type());
+        return value;
+    }
+
+    private Expr checked(Expr value, String name, SourceDomain domain) {
+        List<Expr> violations = new ArrayList<>();
+        if (domain.notNull()) {
+            violations.add(failsIf(
+                    Core.isNull(Decimals.value(value)),
+                    SqlState.NOT_NULL_VIOLATION,
+                    "domain " + name + " does not allow null values"));
+        }
+        ExpressionAnalyzer ofChecks = expressions.analysis.expressions(
+                Scope.ofDefinition(List.of()).inner(FromNamespace.of("", List.of(new NamedValue("value", value)))));
+        for (SourceDomain.Check check : domain.checks()) {
+            violations.add(failsIf(
+                    Core.not(ofChecks.analyze(Parser.expression(check.condition()))),
+                    SqlState.CHECK_VIOLATION,
+                    "value for domain %s violates check constraint \"%s\"".formatted(name, check.name())));
+        }
+        if (violations.isEmpty()) {
+            return value;
+        }
+        ExpressionAnalyzer.refuseSets(value, "a cast to a domain with constraints");
+        return Choices.when(
+                expressions.functions, violations, Collections.nCopies(violations.size() + 1, Choices.once(value)));
+    }
+
+    private Expr failsIf(Expr condition, SqlState state, String message) {
+        return expressions.functions.inline(
+                "CASE WHEN $1 THEN \"#fail\"($2, $3) = '' END",
+                List.of(condition, Expr.text(state.code()), Expr.text(message)));
+    }
+}

@@ -1,0 +1,89 @@
+package io.tidewater.query.system;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Splitter;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.lexer.Quoting;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** The catalogs that PostgreSQL has, each with its columns in version 15. Those of later versions have none here. */
+final class PostgresCatalogs {
+    /** The types that only PostgreSQL's own code can look into. Their values are null here, or else plain text. */
+    private static final Map<String, String> STAND_INS = Map.of(
+            "pg_node_tree",
+            "text",
+            "pg_ndistinct",
+            "text",
+            "pg_dependencies",
+            "text",
+            "pg_mcv_list",
+            "text",
+            "anyarray",
+            "_text",
+            "_aclitem",
+            "_text",
+            "_pg_statistic",
+            "_text");
+
+    private static final Map<String, List<String>> COLUMNS = SystemSchema.read("postgres_catalogs.txt")
+            .lines()
+            .map(Splitter.on(' ')::splitToList)
+            .collect(Collectors.toUnmodifiableMap(List::getFirst, words -> words.subList(1, words.size())));
+
+    private PostgresCatalogs() {}
+
+    static boolean contains(QualifiedName name) {
+        return COLUMNS.containsKey(name.schema() + "." + name.name());
+    }
+
+    /** In their order. Empty for a relation of the mirror's own. */
+    static Map<String, SqlType> columns(QualifiedName name) {
+        Map<String, SqlType> columns = new LinkedHashMap<>();
+        for (String column : COLUMNS.getOrDefault(name.schema() + "." + name.name(), List.of())) {
+            List<String> parts = Splitter.on(':').splitToList(column);
+            columns.put(parts.getFirst(), SqlType.parse(STAND_INS.getOrDefault(parts.getLast(), parts.getLast())));
+        }
+        return columns;
+    }
+
+    /** A view's query with all of PostgreSQL's columns, in their order and types. Those that it lacks are null. */
+    static String completed(QualifiedName view, String query) {
+        Map<String, SqlType> columns = columns(view);
+        if (columns.isEmpty()) {
+            return query;
+        }
+        List<String> given = columnNames(Parser.query(query));
+        Preconditions.checkArgument(
+                columns.keySet().containsAll(given), "%s has other columns than PostgreSQL's", view);
+        return columns.entrySet().stream()
+                .map(column -> "%s::pg_catalog.%s%s AS %s"
+                        .formatted(
+                                given.contains(column.getKey()) ? Quoting.identifier(column.getKey()) : "NULL",
+                                Quoting.identifier(
+                                        column.getValue().scalar().identity().typeName()),
+                                column.getValue().is(Kind.ARRAY) ? "[]" : "",
+                                Quoting.identifier(column.getKey())))
+                .collect(Collectors.joining(", ", "SELECT ", " FROM (" + query + ") given"));
+    }
+
+    private static List<String> columnNames(Query query) {
+        return query.body() instanceof Query.Combination union
+                ? columnNames(union.left())
+                : ((Query.Select) query.body())
+                        .targets().stream()
+                                .map(target -> Objects.requireNonNullElseGet(
+                                        target.alias(),
+                                        () -> ((Node.Name) target.value())
+                                                .parts()
+                                                .getLast()))
+                                .toList();
+    }
+}

@@ -1,0 +1,16 @@
+package io.tidewater.table.schema;
+
+import io.tidewater.pgsql.lexer.Quoting;
+import java.util.Optional;
+
+/** The source's relations that are not mirrored because their changes are not in its log. Excluded ones are not among them. */
+public final class UnmirroredKinds {
+    public static final String TOPIC = "unmirrored";
+
+    private UnmirroredKinds() {}
+
+    /** Such as {@code a materialized view}. */
+    public static Optional<String> of(Attributes database, String schema, String name) {
+        return database.get(TOPIC + "." + Quoting.identifier(schema) + "." + Quoting.identifier(name));
+    }
+}
