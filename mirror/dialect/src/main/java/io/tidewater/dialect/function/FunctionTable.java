@@ -61,6 +61,10 @@ public final class FunctionTable {
         return Set.copyOf(ALL.overloads.keySet());
     }
 
+    public static Set<Operation> operations() {
+        return Set.copyOf(ALL.names.keySet());
+    }
+
     public static List<Export> exports() {
         return List.copyOf(ALL.exports);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Splitter;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.function.Formal;
 import io.tidewater.dialect.function.FunctionTable;
@@ -22,6 +23,7 @@ import io.tidewater.executor.vector.Rows;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.testkit.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares compiled expressions with the boxed bodies, row by row. Values must have the same scale, and errors the same text. */
+@Slow
 class CompiledExpressionTest {
     private static final long SEED = Long.getLong("seed", 1);
 
@@ -56,6 +59,18 @@ class CompiledExpressionTest {
             }
         }
         assertThat(checked).isGreaterThan(1200);
+    }
+
+    /** Only the aggregates that are composed for DuckDB call these. */
+    @Test
+    void everyOtherOperationHasABody() {
+        assertThat(FunctionTable.operations())
+                .filteredOn(operation -> !operation.hasBody())
+                .map(FunctionTable::nameOf)
+                .isSubsetOf(Splitter.on(' ')
+                        .splitToList(
+                                "#firsts #whole_months #interval_of #in_each_row #list_text #times #minus #doubles #limb0 #limb1 #limb2"
+                                        + " #above_limbs #below_limbs #traits #high_word #low_word #digits"));
     }
 
     @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.ValueOrder;
 import io.tidewater.dialect.value.ValueText;
+import io.tidewater.table.vector.BytesVector;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +16,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VectorTest {
     /** Parts differ in their scales, dictionaries and nulls, and numerics in whether they fit a long. */
@@ -57,6 +60,17 @@ class VectorTest {
                     .isEqualTo(expected);
             checkOrderAndHashes(parts.getFirst(), all, expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0 -0.050 12 1.5", "999999999999999999 0.1", "1.0 NaN -Infinity", "-9999999999999999999"})
+    void storedNumericsKeepTheirDigitsAndScales(String printed) {
+        List<String> texts = Splitter.on(' ').splitToList(printed);
+
+        Vector read = StoredColumns.read(BytesVector.of(texts.toArray(String[]::new)), SqlType.NUMERIC);
+
+        assertThat(IntStream.range(0, read.size()).mapToObj(row -> Numerics.print((Number) read.get(row))))
+                .containsExactlyElementsOf(texts);
     }
 
     private static void checkOrderAndHashes(Vector first, Vector all, List<Object> values) {
