@@ -95,12 +95,12 @@ class AggregatesDifferentialTest {
 
     @Test
     void percentilesAndModesAreThoseOfPostgres() {
-        bothAnswerAsPostgres(inGroups(listOf("""
+        bothAnswerAsPostgres(
+                inGroups(listOf("""
                 percentile_cont(0.5) y; percentile_cont(0.95) price DESC; percentile_cont(ARRAY[0, 0.33, NULL, 1]) small;
                 percentile_cont(0.3) span; percentile_cont(0.7) id; percentile_disc(0.5) big; percentile_disc(0.2) word DESC;
                 percentile_disc(ARRAY[0, 0.9, 1]) loose; percentile_disc(0.97) odd; percentile_disc(0.5) flag;
-                mode() small; mode() word DESC; mode() odd; mode() span""").stream()
-                .map(call -> call.replace(") ", ") WITHIN GROUP (ORDER BY ") + ")")));
+                mode() small; mode() word DESC; mode() odd; mode() span""").stream().map(call -> call.replace(") ", ") WITHIN GROUP (ORDER BY ") + ")")));
     }
 
     /** PostgreSQL has no one answer for these. */
@@ -117,9 +117,17 @@ class AggregatesDifferentialTest {
     void drawnWindowsAreThoseOfPostgres() {
         var random = new Random(SEED);
 
-        bothAnswerAsPostgres(Stream.generate(() -> Probe.of("SELECT id, " + window(random) + " FROM readings WHERE id <= 70"))
-                .limit(WINDOWS)
-                .toList());
+        bothAnswerAsPostgres(
+                Stream.generate(() -> Probe.of("SELECT id, " + window(random) + " FROM readings WHERE id <= 70"))
+                        .limit(WINDOWS)
+                        .toList());
+    }
+
+    @Test
+    void aFunctionOfAWindowThatIsAlwaysNullIsNull() {
+        bothAnswerAsPostgres(List.of(Probe.of("""
+                SELECT '{' || string_agg(word, ',') OVER (PARTITION BY part ORDER BY id ROWS BETWEEN 2000 FOLLOWING AND 1 FOLLOWING)
+                FROM readings WHERE id <= 70""")));
     }
 
     private static String window(Random random) {
@@ -137,7 +145,8 @@ class AggregatesDifferentialTest {
         int end = random.nextInt(Math.max(start, 1), 5);
         String exclusion = pick(random, "NO OTHERS; NO OTHERS; CURRENT ROW; GROUP; TIES");
         // The dialect refuses some of the functions that depend on the order over these frames.
-        boolean refusable = (exclusion.equals("TIES") && (start == 3 || end == 1)) || (unit.equals("RANGE") && start == 0 && end == 1);
+        boolean refusable = (exclusion.equals("TIES") && (start == 3 || end == 1))
+                || (unit.equals("RANGE") && start == 0 && end == 1);
         boolean inOneOrder = (unit.equals("ROWS") || key.equals("id")) && !refusable;
         String filter = random.nextInt(4) == 0 ? " FILTER (WHERE flag)" : "";
         String call = switch (random.nextInt(inOneOrder ? 10 : 4)) {
@@ -148,10 +157,17 @@ class AggregatesDifferentialTest {
                     row_number(); ntile(4); ntile(100); ntile(NULL); lag(word); lead(span, small); lag(price, 2, 0.5); lead(word, small, 'none');
                     first_value(loose); last_value(word); nth_value(day, 3); nth_value(id, abs(small) + 1)""");
         };
-        return "%s OVER (%s ORDER BY %s %s%s %s BETWEEN %s AND %s EXCLUDE %s)".formatted(
-                call, random.nextBoolean() ? "PARTITION BY part" : "", key, pick(random, "ASC; DESC; NULLS FIRST; DESC NULLS LAST"),
-                unit.equals("ROWS") ? ", id" : "", unit, sides.get(start).replace("?", pick(random, offsets)),
-                sides.get(end).replace("?", pick(random, offsets)), exclusion);
+        return "%s OVER (%s ORDER BY %s %s%s %s BETWEEN %s AND %s EXCLUDE %s)"
+                .formatted(
+                        call,
+                        random.nextBoolean() ? "PARTITION BY part" : "",
+                        key,
+                        pick(random, "ASC; DESC; NULLS FIRST; DESC NULLS LAST"),
+                        unit.equals("ROWS") ? ", id" : "",
+                        unit,
+                        sides.get(start).replace("?", pick(random, offsets)),
+                        sides.get(end).replace("?", pick(random, offsets)),
+                        exclusion);
     }
 
     /** Groups of thousands, of hundreds and of three rows, some of which the FILTER leaves empty. */
@@ -170,7 +186,9 @@ class AggregatesDifferentialTest {
         Verdicts verdicts = Verdicts.of(queries, expected, query -> mirror.answer(query, ZoneOffset.UTC), 0);
 
         assertThat(verdicts.wrong()).as(mirror.getClass().getSimpleName()).isEmpty();
-        assertThat(verdicts.same()).as("%s %s", verdicts.refused(), verdicts.failedAlike()).isEqualTo(queries.size());
+        assertThat(verdicts.same())
+                .as("%s %s", verdicts.refused(), verdicts.failedAlike())
+                .isEqualTo(queries.size());
     }
 
     private static String pick(Random random, String choices) {

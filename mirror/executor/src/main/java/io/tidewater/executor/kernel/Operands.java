@@ -60,7 +60,7 @@ public final class Operands {
     long @Nullable [] nulls() {
         long[] union = null;
         for (Vector operand : vectors) {
-            long[] own = operand.size() == 1 ? null : operand.nulls();
+            long[] own = operand.size() != size ? null : operand.nulls();
             if (union == null) {
                 union = own;
             } else if (own != null) {
