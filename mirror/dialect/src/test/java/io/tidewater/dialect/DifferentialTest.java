@@ -1,4 +1,5 @@
 package io.tidewater.dialect;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,7 +91,24 @@ class DifferentialTest {
         assertThat(verdicts.refused()).allMatch(refusal -> refusal.contains("0A000"));
     }
 
-    /** PostgreSQL's own answer depends on the order of the rows, so it is asked in many orders. */
+    @ParameterizedTest
+@ValueSource(strings = {"idioms", "scalars", "errors", "corners"})
+void parametersInPlaceOfLiteralsChangeNoAnswerAndNoError(String name) {
+ var shared = new AtomicInteger();
+ List<Probe> queries = Corpus.queries(name);
+ Verdicts verdicts = report(name + "-parameters", Verdicts.of(queries,
+  probe -> mirror.answer(probe, ZoneOffset.UTC),
+  probe -> mirror.answer(probe, ZoneOffset.UTC, 15, request -> {
+   Translated translated = Translated.withParameters(request);
+   shared.addAndGet(translated.literals().isEmpty() ? 0 : 1);
+   return translated;
+  }), 0));
+ assertThat(verdicts.refused()).isEmpty();
+ assertThat(verdicts.otherErrors()).isEmpty();
+ assertThat(shared).hasValueGreaterThan(0);
+}
+
+/** PostgreSQL's own answer depends on the order of the rows, so it is asked in many orders. */
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -1,4 +1,5 @@
 package io.tidewater.dialect;
+import java.util.function.Function;
 
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.duckdb.Carriers;
@@ -63,7 +64,9 @@ class DuckDbMirror implements AutoCloseable {
         return answer(probe, zone, 15);
     }
 
-    Answer answer(Probe probe, ZoneId zone, int sourceVersion) {
+    Answer answer(Probe probe, ZoneId zone, int sourceVersion) { return answer(probe, zone, sourceVersion, Translated::asWritten); }
+
+Answer answer(Probe probe, ZoneId zone, int sourceVersion, Function<Translator.Request, Translated> translator) {
         int[] marks = {0};
         String sql = probe.parameters().isEmpty()
                 ? probe.sql()
@@ -84,19 +87,23 @@ class DuckDbMirror implements AutoCloseable {
                 return true;
             }
         };
-        return answer(sql, zone, catalog, new FixedExecution(probe.parameters()), ScanSql.Form.OPEN);
+        return answer(sql, zone, catalog, new FixedExecution(probe.parameters()), ScanSql.Form.OPEN, translator);
     }
 
     Optional<Relation> table(String name) {
         return Optional.ofNullable(tables.get(name));
     }
 
-    Answer answer(String sql, ZoneId zone, Catalog catalog, Execution execution, ScanSql.Form scans) {
-        try {
-            // A server splits each message first, which cuts its long names.
+    Answer answer(String sql, ZoneId zone, Catalog catalog, Execution execution, ScanSql.Form scans) { return answer(sql, zone, catalog, execution, scans, Translated::asWritten); }
+
+private Answer answer(String sql, ZoneId zone, Catalog catalog, Execution given, ScanSql.Form scans, Function<Translator.Request, Translated> translator) {
+try {
+// A server splits each message first, which cuts its long names.
             String split = String.join(
                     "; ", Lexer.split(sql).stream().map(Lexer.Span::sql).toList());
-            Translation translation = Translator.translate(split, List.of(), zone, catalog);
+            Translated translated = translator.apply(new Translator.Request(split, List.of(), Conventions.usual(zone), catalog));
+Translation translation = translated.translation();
+Execution execution = translated.withLiterals(given);
             for (int attempts = 1; ; attempts++) {
                 try {
                     return new Answer.Table(
