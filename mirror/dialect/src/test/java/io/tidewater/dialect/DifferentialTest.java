@@ -1,5 +1,4 @@
 package io.tidewater.dialect;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,23 +92,27 @@ class DifferentialTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"idioms", "scalars", "errors", "corners"})
-void parametersInPlaceOfLiteralsChangeNoAnswerAndNoError(String name) {
- var shared = new AtomicInteger();
- List<Probe> queries = Corpus.queries(name);
- Verdicts verdicts = report(name + "-parameters", Verdicts.of(queries,
-  probe -> mirror.answer(probe, ZoneOffset.UTC),
-  probe -> mirror.answer(probe, ZoneOffset.UTC, 15, request -> {
-   Translated translated = Translated.withParameters(request);
-   shared.addAndGet(translated.literals().isEmpty() ? 0 : 1);
-   return translated;
-  }), 0));
- assertThat(verdicts.refused()).isEmpty();
- assertThat(verdicts.otherErrors()).isEmpty();
- assertThat(shared).hasValueGreaterThan(0);
-}
+    @ValueSource(strings = {"idioms", "scalars", "errors", "corners"})
+    void parametersInPlaceOfLiteralsChangeNoAnswerAndNoError(String name) {
+        var shared = new AtomicInteger();
+        List<Probe> queries = Corpus.queries(name);
+        Verdicts verdicts = report(
+                name + "-parameters",
+                Verdicts.of(
+                        queries,
+                        probe -> mirror.answer(probe, ZoneOffset.UTC),
+                        probe -> mirror.answer(probe, ZoneOffset.UTC, 15, request -> {
+                            Translated translated = Translated.withParameters(request);
+                            shared.addAndGet(translated.literals().isEmpty() ? 0 : 1);
+                            return translated;
+                        }),
+                        0));
+        assertThat(verdicts.refused()).isEmpty();
+        assertThat(verdicts.otherErrors()).isEmpty();
+        assertThat(shared).hasValueGreaterThan(0);
+    }
 
-/** PostgreSQL's own answer depends on the order of the rows, so it is asked in many orders. */
+    /** PostgreSQL's own answer depends on the order of the rows, so it is asked in many orders. */
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -1,5 +1,4 @@
 package io.tidewater.dialect;
-import java.util.function.Function;
 
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.duckdb.Carriers;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -64,9 +64,11 @@ class DuckDbMirror implements AutoCloseable {
         return answer(probe, zone, 15);
     }
 
-    Answer answer(Probe probe, ZoneId zone, int sourceVersion) { return answer(probe, zone, sourceVersion, Translated::asWritten); }
+    Answer answer(Probe probe, ZoneId zone, int sourceVersion) {
+        return answer(probe, zone, sourceVersion, Translated::asWritten);
+    }
 
-Answer answer(Probe probe, ZoneId zone, int sourceVersion, Function<Translator.Request, Translated> translator) {
+    Answer answer(Probe probe, ZoneId zone, int sourceVersion, Function<Translator.Request, Translated> translator) {
         int[] marks = {0};
         String sql = probe.parameters().isEmpty()
                 ? probe.sql()
@@ -94,16 +96,25 @@ Answer answer(Probe probe, ZoneId zone, int sourceVersion, Function<Translator.R
         return Optional.ofNullable(tables.get(name));
     }
 
-    Answer answer(String sql, ZoneId zone, Catalog catalog, Execution execution, ScanSql.Form scans) { return answer(sql, zone, catalog, execution, scans, Translated::asWritten); }
+    Answer answer(String sql, ZoneId zone, Catalog catalog, Execution execution, ScanSql.Form scans) {
+        return answer(sql, zone, catalog, execution, scans, Translated::asWritten);
+    }
 
-private Answer answer(String sql, ZoneId zone, Catalog catalog, Execution given, ScanSql.Form scans, Function<Translator.Request, Translated> translator) {
-try {
-// A server splits each message first, which cuts its long names.
+    private Answer answer(
+            String sql,
+            ZoneId zone,
+            Catalog catalog,
+            Execution given,
+            ScanSql.Form scans,
+            Function<Translator.Request, Translated> translator) {
+        try {
+            // A server splits each message first, which cuts its long names.
             String split = String.join(
                     "; ", Lexer.split(sql).stream().map(Lexer.Span::sql).toList());
-            Translated translated = translator.apply(new Translator.Request(split, List.of(), Conventions.usual(zone), catalog));
-Translation translation = translated.translation();
-Execution execution = translated.withLiterals(given);
+            Translated translated =
+                    translator.apply(new Translator.Request(split, List.of(), Conventions.usual(zone), catalog));
+            Translation translation = translated.translation();
+            Execution execution = translated.withLiterals(given);
             for (int attempts = 1; ; attempts++) {
                 try {
                     return new Answer.Table(

@@ -113,8 +113,8 @@ final class WindowAnalyzer {
             return new WindowFrame.Bound(bound.side(), null);
         }
         Expr offset = expressions.perRow(bound.offset(), "window frames");
-// Some frames can be computed only if their length is known.
-expressions.analysis.literals.pinAllIn(offset);
+        // Some frames can be computed only if their length is known.
+        expressions.analysis.literals.pinAllIn(offset);
         if (offset.contains(Slot.class::isInstance)) {
             throw new PgException(
                     SqlState.INVALID_COLUMN_REFERENCE, "argument of " + frame.unit() + " must not contain variables");

@@ -75,9 +75,9 @@ class TranslationsTest {
                 "SELECT generate_series(1, #) ORDER BY generate_series(1, 2), 1",
                 "SELECT CASE WHEN # > 0 THEN sum(12 / (n - 1 + #)) END FROM numbers",
                 "SELECT coalesce(nullif(#, 0), 1 / #)",
-"SELECT (generate_series(1, 2), #) IS NULL",
-"SELECT generate_series(1, 3) + CASE WHEN n > # THEN NULL::int END FROM numbers",
-"SELECT stddev(1.7e9::float8 + id * 0.001::float8) FROM generate_series(1, 200#) id",
+                "SELECT (generate_series(1, 2), #) IS NULL",
+                "SELECT generate_series(1, 3) + CASE WHEN n > # THEN NULL::int END FROM numbers",
+                "SELECT stddev(1.7e9::float8 + id * 0.001::float8) FROM generate_series(1, 200#) id",
                 "SELECT n FROM numbers ORDER BY n LIMIT # - 1"
             })
     void aLiteralThatMeansMoreThanItsValueKeepsItsMeaning(String sql) throws SQLException {

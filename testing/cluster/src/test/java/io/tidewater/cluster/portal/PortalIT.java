@@ -78,30 +78,39 @@ class PortalIT {
     }
 
     /** Within a pass, each template has the choices that it had before. */
-@Test
-void noTemplateIsTranslatedForEachTenantOrMoment() throws SQLException {
- mirror.cluster().awaitPostgres();
- try (var tenants = new Pool(mirror.address().tenants(), 1, PATIENCE);
-   var analysts = new Pool(mirror.address().owner(), 1, PATIENCE)) {
-  long before = -1;
-  for (int pass = 1; translations() > before; pass++) {
-   assertThat(pass).as("passes that needed translations").isLessThan(15);
-   before = translations();
-   int tenant = 1000 + pass;
-   for (Template template : TEMPLATES) {
-    String sql = "EXPLAIN " + template.fill(tenant, Instant.now(), new Random(template.name().hashCode()));
-    assertThat((template.ofAnalyst() ? analysts : tenants).ask(new Request(template, sql, tenant, tenant))).isInstanceOf(Reply.Rows.class);
-   }
-  }
-  assertThat(before).isGreaterThan(TEMPLATES.size());
- }
-}
+    @Test
+    void noTemplateIsTranslatedForEachTenantOrMoment() throws SQLException {
+        mirror.cluster().awaitPostgres();
+        try (var tenants = new Pool(mirror.address().tenants(), 1, PATIENCE);
+                var analysts = new Pool(mirror.address().owner(), 1, PATIENCE)) {
+            long before = -1;
+            for (int pass = 1; translations() > before; pass++) {
+                assertThat(pass).as("passes that needed translations").isLessThan(15);
+                before = translations();
+                int tenant = 1000 + pass;
+                for (Template template : TEMPLATES) {
+                    String sql = "EXPLAIN "
+                            + template.fill(
+                                    tenant,
+                                    Instant.now(),
+                                    new Random(template.name().hashCode()));
+                    assertThat((template.ofAnalyst() ? analysts : tenants)
+                                    .ask(new Request(template, sql, tenant, tenant)))
+                            .isInstanceOf(Reply.Rows.class);
+                }
+            }
+            assertThat(before).isGreaterThan(TEMPLATES.size());
+        }
+    }
 
-private static long translations() {
- return mirror.cluster().reports().stream().mapToLong(node -> node.gauges().getOrDefault("translations_total", 0).longValue()).sum();
-}
+    private static long translations() {
+        return mirror.cluster().reports().stream()
+                .mapToLong(node ->
+                        node.gauges().getOrDefault("translations_total", 0).longValue())
+                .sum();
+    }
 
-@Test
+    @Test
     void answersUnderWritesAreRightAtTheirPositions() throws IOException, SQLException {
         var checks = new Checks();
         var visitors = new Visitors(TEMPLATES, Visitors.Audience.everyone(TENANTS), 1);
