@@ -81,7 +81,7 @@ public final class VectorFunction {
         Work.charge((long) Long.BYTES * in.size());
         try {
             Repeats repeats = Repeats.inDictionary(in);
-            return repeats == null ? compute(in) : repeats.spread(compute(repeats.distinct()));
+            return repeats == null ? compute(in) : repeats.spread(apply(repeats.distinct()));
         } finally {
             Work.backTo(held);
         }

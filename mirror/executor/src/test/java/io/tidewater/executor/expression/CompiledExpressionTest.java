@@ -203,6 +203,17 @@ class CompiledExpressionTest {
         assertThat(selected).hasSize(99).doesNotContain(7);
     }
 
+    @Test
+    void aStrictFunctionOfADictionaryWithOnlyNullRowsIsNull() {
+        Rows rows = RowBatch.of(50, Vector.repeat(SqlType.TEXT, null, 50));
+
+        Vector values = new ExpressionCompiler()
+                .compile(SampleTable.expression("'a' || text_a"), _ -> 0)
+                .evaluate(rows, run());
+
+        assertThat(SampleTable.boxed(values)).hasSize(50).containsOnlyNulls();
+    }
+
     /** Row security lets these be computed for hidden rows. */
     @ParameterizedTest
     @ValueSource(

@@ -108,14 +108,15 @@ final class SampleTable {
                 .formatted(ValueText.print(values.get(random.nextInt(values.size())), type, ZoneOffset.UTC), type);
     }
 
-    /** Texts have a dictionary or not, by chance. */
+    /** By chance texts have a dictionary, and all rows are the same or all null. */
     static Vector draw(SqlType type, int size, boolean withEdges, Random random) {
         List<Object> values = values(type, withEdges);
         if (random.nextBoolean()) {
             values.add(null);
         }
-        Vector coded =
-                Vector.of(type, values).take(random.ints(size, 0, values.size()).toArray());
+        int first = random.nextInt(4) == 0 ? values.size() - 1 : 0;
+        Vector coded = Vector.of(type, values)
+                .take(random.ints(size, first, values.size()).toArray());
         return random.nextBoolean() ? coded : Vector.of(type, boxed(coded));
     }
 
