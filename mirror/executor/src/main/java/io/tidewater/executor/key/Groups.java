@@ -21,9 +21,14 @@ public record Groups(int[] ofRows, int[] firstRows) {
             Work.step(size);
             all = all.and(KeyCodes.of(keys.get(i)));
         }
-        int[] groups = all.codes();
-        int[] numbers = new int[all.bound()];
-        int[] firstRows = new int[Math.min(size, all.bound())];
+        return ofCodes(all.codes(), all.bound());
+    }
+
+    /** @param groups for each row a code below the bound, which it overwrites with the row's group */
+    public static Groups ofCodes(int[] groups, int bound) {
+        int size = groups.length;
+        int[] numbers = new int[bound];
+        int[] firstRows = new int[Math.min(size, bound)];
         int count = 0;
         for (int row = 0; row < size; row++) {
             int code = groups[row];

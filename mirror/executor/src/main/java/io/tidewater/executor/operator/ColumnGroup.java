@@ -1,5 +1,7 @@
 package io.tidewater.executor.operator;
 
+import java.util.Arrays;
+import java.util.List;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
@@ -86,6 +88,15 @@ final class ColumnGroup {
             }
         }
         return null;
+    }
+
+    int sourceSize() {
+        return sourceSize;
+    }
+
+    /** Whether it has all these columns, and no join has put nulls among its rows. */
+    boolean isSoleSourceOf(List<Slot> wanted) {
+        return !padded && Arrays.asList(slots).containsAll(wanted);
     }
 
     /** For each of its rows, the source's. */

@@ -1,5 +1,7 @@
 package io.tidewater.executor.operator;
 
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.key.Groups;
 import io.tidewater.base.Work;
 import io.tidewater.executor.expression.CompiledExpression;
 import io.tidewater.executor.vector.Selections;
@@ -7,8 +9,12 @@ import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An expression that is compiled to read its slots from any {@link RowSet} which has them. */
-record Formula(CompiledExpression compiled) {
+/**
+ * An expression that is compiled to read its slots from any {@link RowSet} which has them.
+ *
+ * @param deciding the slots that it is a function of. None if it is volatile, or just a slot.
+ */
+record Formula(CompiledExpression compiled, List<Slot> deciding) {
     static List<Vector> evaluate(List<Formula> formulas, RowSet rows, QueryRun run) {
         List<Vector> values = new ArrayList<>(formulas.size());
         for (Formula formula : formulas) {
@@ -37,7 +43,10 @@ record Formula(CompiledExpression compiled) {
     }
 
     Vector evaluate(RowSet rows, QueryRun run) {
-        Vector values = compiled.evaluate(new OperandRows(rows, run), run);
+        Groups copies = rows.copiesOf(deciding);
+        Vector values = copies == null
+                ? compiled.evaluate(new OperandRows(rows, run), run)
+                : compiled.evaluate(new OperandRows(rows.keep(copies.firstRows()), run), run).take(copies.ofRows());
         Work.charge(values.retainedBytes());
         return values;
     }

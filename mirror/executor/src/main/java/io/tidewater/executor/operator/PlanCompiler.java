@@ -127,7 +127,8 @@ final class PlanCompiler {
     }
 
     Formula formula(Expr value) {
-        return new Formula(expression(value));
+        PlanFacts.Facts of = facts.of(List.of(value));
+        return new Formula(expression(value), value instanceof Slot || of.has(Trait.VOLATILE) ? List.of() : List.copyOf(of.outer()));
     }
 
     List<Formula> formulas(List<Expr> values) {

@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import io.tidewater.executor.key.Groups;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.ColumnGroup.Access;
@@ -19,6 +20,8 @@ final class RowSet {
     static final RowSet EMPTY = new RowSet(0, new ColumnGroup[0], null);
 
     static final RowSet ONE_ROW = new RowSet(1, new ColumnGroup[0], null);
+
+    private static final int MANY_ROWS = 64;
 
     private final int size;
     private final ColumnGroup[] groups;
@@ -116,6 +119,20 @@ final class RowSet {
             columns[i] = column(slots[i]);
         }
         return columns;
+    }
+
+    /** The rows in which these slots come from one row of one input. Null unless there are many, and a join has repeated most. */
+    @Nullable
+    Groups copiesOf(List<Slot> slots) {
+        if (size < MANY_ROWS || slots.isEmpty()) {
+            return null;
+        }
+        for (ColumnGroup group : groups) {
+            if (group.sourceSize() <= size / 3 && group.isSoleSourceOf(slots)) {
+                return Groups.ofCodes(group.origins().clone(), group.sourceSize());
+            }
+        }
+        return null;
     }
 
     boolean hasOwners() {
