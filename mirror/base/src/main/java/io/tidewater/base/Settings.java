@@ -176,7 +176,7 @@ public final class Settings {
             Units::bytes);
     public static final Setting<Long> QUERY_JAVA_ROWS = add(
             "query.java_rows",
-            "500000",
+            "1M",
             "A query that scans or joins more rows runs in DuckDB. With `0`, none runs in Java.",
             Units::count);
     public static final Setting<Duration> QUERY_QUICK_TIME =

@@ -56,6 +56,10 @@ class DifferentialTest {
         return new DuckDbMirror(source);
     }
 
+    void assertRefusals(Verdicts verdicts, List<String> listed) {
+        assertThat(verdicts.refusedQueries()).isEqualTo(listed);
+    }
+
     @AfterAll
     static void close() throws Exception {
         server.close();
@@ -68,7 +72,7 @@ class DifferentialTest {
         List<Probe> queries = Corpus.queries("ordinary");
         Verdicts verdicts = compare("ordinary", queries, zone, 0);
         assertThat(queries).hasSizeGreaterThanOrEqualTo(300);
-        assertThat(verdicts.refusedQueries()).isEqualTo(Corpus.refusedAmong(queries, zone));
+        assertRefusals(verdicts, Corpus.refusedAmong(queries, zone));
         assertThat(verdicts.failedAlike()).isEmpty();
         assertThat(verdicts.refused()).allMatch(refusal -> refusal.contains("0A000"));
     }
@@ -86,7 +90,7 @@ class DifferentialTest {
         List<Probe> queries = Corpus.queries(name);
         Verdicts verdicts = compare(name, queries, zone, 0);
 
-        assertThat(verdicts.refusedQueries()).isEqualTo(Corpus.refusedAmong(queries, zone));
+        assertRefusals(verdicts, Corpus.refusedAmong(queries, zone));
         assertThat(verdicts.same() + verdicts.refused().size()).isEqualTo(queries.size());
         assertThat(verdicts.refused()).allMatch(refusal -> refusal.contains("0A000"));
     }
@@ -613,7 +617,7 @@ class DifferentialTest {
     @ValueSource(strings = {"UTC", "Asia/Kathmandu"})
     void cornersAreAnsweredAlikeOrRefused(String zone) throws SQLException {
         List<Probe> queries = Corpus.queries("corners");
-        assertThat(compare("corners", queries, zone, 0).refusedQueries()).isEqualTo(Corpus.refusedAmong(queries, zone));
+        assertRefusals(compare("corners", queries, zone, 0), Corpus.refusedAmong(queries, zone));
     }
 
     @Test

@@ -64,6 +64,15 @@ class CompiledQueryTest {
     }
 
     @Test
+    void aKeyOfRowsThatAJoinRepeatsIsComputedOnlyForThoseWithPartners() {
+        String groups =
+                "SELECT 6 / p AS q, count(*) AS c FROM generate_series(0, 2) p JOIN t ON p = nullif(k, 0) GROUP BY 1";
+
+        assertThat(value(TABLE + "SELECT max(q * c) + min(q) FROM (" + groups + ") s", () -> {}))
+                .isEqualTo(60_003L);
+    }
+
+    @Test
     void aRunCanBeStoppedWithinOneJoin() {
         var calls = new AtomicInteger();
         Runnable check = () -> {

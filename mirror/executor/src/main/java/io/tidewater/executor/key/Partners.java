@@ -139,6 +139,24 @@ public final class Partners {
         return total;
     }
 
+    /** Writes all pairs, of which there are as many as the arrays are long. */
+    public void list(int[] probing, int[] partners) {
+        int filled = 0;
+        for (int row = 0; row < stretches.length; row++) {
+            int stretch = stretches[row];
+            int at = stretch < 0 ? 0 : starts[stretch];
+            int count = stretch < 0 ? 0 : ends[stretch] - at;
+            if (count == 1) {
+                probing[filled] = row;
+                partners[filled] = rows[at];
+            } else if (count > 1) {
+                Arrays.fill(probing, filled, filled + count, row);
+                System.arraycopy(rows, at, partners, filled, count);
+            }
+            filled += count;
+        }
+    }
+
     /** @param index below the row's {@link #count(int)} */
     public int partner(int probingRow, int index) {
         return rows[starts[stretches[probingRow]] + index];

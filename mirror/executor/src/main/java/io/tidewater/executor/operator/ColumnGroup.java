@@ -1,11 +1,11 @@
 package io.tidewater.executor.operator;
 
-import java.util.Arrays;
-import java.util.List;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.tidewater.executor.operator;
 
-import io.tidewater.dialect.plan.Slot;
-import io.tidewater.executor.key.Groups;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.expression.CompiledExpression;
+import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
@@ -46,7 +46,8 @@ record Formula(CompiledExpression compiled, List<Slot> deciding) {
         Groups copies = rows.copiesOf(deciding);
         Vector values = copies == null
                 ? compiled.evaluate(new OperandRows(rows, run), run)
-                : compiled.evaluate(new OperandRows(rows.keep(copies.firstRows()), run), run).take(copies.ofRows());
+                : compiled.evaluate(new OperandRows(rows.keep(copies.firstRows()), run), run)
+                        .take(copies.ofRows());
         Work.charge(values.retainedBytes());
         return values;
     }

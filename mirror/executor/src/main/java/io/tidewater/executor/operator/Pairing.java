@@ -210,7 +210,9 @@ final class Pairing {
     private Pairs probed(QueryRun run) {
         if (rest.isEmpty()) {
             run.handle(candidates);
-            return new Walk().next((int) candidates);
+            var all = new Pairs(new int[(int) candidates], new int[(int) candidates]);
+            partners.list(all.left, all.right);
+            return all;
         }
         run.examine(candidates);
         var walk = new Walk();

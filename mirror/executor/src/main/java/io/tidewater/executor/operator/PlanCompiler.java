@@ -128,7 +128,9 @@ final class PlanCompiler {
 
     Formula formula(Expr value) {
         PlanFacts.Facts of = facts.of(List.of(value));
-        return new Formula(expression(value), value instanceof Slot || of.has(Trait.VOLATILE) ? List.of() : List.copyOf(of.outer()));
+        return new Formula(
+                expression(value),
+                value instanceof Slot || of.has(Trait.VOLATILE) ? List.of() : List.copyOf(of.outer()));
     }
 
     List<Formula> formulas(List<Expr> values) {

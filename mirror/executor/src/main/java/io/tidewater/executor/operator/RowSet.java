@@ -1,8 +1,8 @@
 package io.tidewater.executor.operator;
 
-import io.tidewater.executor.key.Groups;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.operator.ColumnGroup.Access;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;

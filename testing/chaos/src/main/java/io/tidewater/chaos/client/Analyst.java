@@ -64,9 +64,10 @@ final class Analyst implements AutoCloseable {
         return read(probes, waits ? recentCommit : 0, random.nextInt(5) == 0 ? MAX_STALENESS : 0, () -> {});
     }
 
-    /** Asks one panel, with its value as a parameter or as a literal. */
-    boolean show(Panel panel, boolean literal) {
+    /** Asks one panel, with its value as a parameter or as a literal. Its rows are few, so only without Java does it come to a shape. */
+    boolean show(Panel panel, boolean literal, boolean withoutJava) {
         return attempt(() -> {
+                    link.run(withoutJava ? "SET tidewater.java_rows = 0" : "RESET tidewater.java_rows");
                     long start = recorder.now();
                     Digest digest = Probes.panel(link, panel, literal);
                     var read = new Read(start, recorder.now(), session, 0, 0, List.of(reportedPosition()), List.of());

@@ -206,7 +206,10 @@ public final class Traffic {
     }
 
     private void showPanels(Analyst analyst) {
-        loop(BETWEEN_PANELS, analyst::close, random -> analyst.show(panel(random), random.nextBoolean()));
+        loop(
+                BETWEEN_PANELS,
+                analyst::close,
+                random -> analyst.show(panel(random), random.nextBoolean(), random.nextInt(4) > 0));
     }
 
     private Panel panel(RandomGenerator random) {
