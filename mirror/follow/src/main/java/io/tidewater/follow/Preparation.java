@@ -97,7 +97,7 @@ final class Preparation {
         }
         MirrorSnapshot before = history.served(caches);
         // Once the version is adopted, the batches that it has compacted can no longer be told apart.
-        caches.slices().follow(before);
+        caches.slices().follow(history.at(caches, version.compacted().batch().value()));
         MirrorSnapshot after = history.adopt(version).served(caches);
         List<TableParts> tables = new ArrayList<>();
         List<List<Part>> added = new ArrayList<>();
