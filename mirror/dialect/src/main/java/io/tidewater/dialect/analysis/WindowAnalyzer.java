@@ -131,6 +131,7 @@ final class WindowAnalyzer {
     }
 
     private boolean hasOneLength(Expr offset, SortKey key) {
+        expressions.noteDeciding(offset);
         return offset.constant() instanceof Interval span
                 && span.months() == 0
                 && (!key.value().type().is(Kind.TIMESTAMPTZ) || functions.ignoresZone(offset));

@@ -42,6 +42,13 @@ SELECT id, count(*) OVER (ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDING AND '1 
 SELECT day, sum(count(*)) OVER (ORDER BY day RANGE '1 year 1 day' PRECEDING) FROM parcels GROUP BY day
 SELECT date_trunc('day', sent), sum(count(*)) OVER (ORDER BY date_trunc('day', sent) RANGE BETWEEN '7 days' PRECEDING AND '1 day' PRECEDING) FROM parcels GROUP BY 1
 SELECT count(*) OVER (ORDER BY day RANGE '-1 month' PRECEDING) FROM parcels
+-- An offset stays a constant, however often it varies.
+SELECT id, count(*) OVER (ORDER BY day RANGE interval '1 days -1 hour' PRECEDING) FROM parcels
+SELECT id, count(*) OVER (ORDER BY day RANGE interval '2 days -1 hour' PRECEDING) FROM parcels
+SELECT id, count(*) OVER (ORDER BY day RANGE interval '3 days -1 hour' PRECEDING) FROM parcels
+SELECT id, count(*) OVER (ORDER BY day RANGE interval '4 days -1 hour' PRECEDING) FROM parcels
+SELECT id, count(*) OVER (ORDER BY day RANGE interval '5 days -1 hour' PRECEDING) FROM parcels
+SELECT id, count(*) OVER (ORDER BY day RANGE interval '6 days -1 hour' PRECEDING) FROM parcels
 SELECT count(*) FROM customers WHERE note ~ '^\d+$' AND note::int > 5
 SELECT id FROM customers WHERE attrs ->> 'kind' = 'n' AND (attrs ->> 'v')::numeric > 5
 SELECT c.id FROM customers c JOIN parcels p ON c.note ~ '^\d+$' AND c.note::int = p.id
