@@ -553,8 +553,8 @@ class SourceRolesIT {
 
     @Test
     void theSizeOfAShapeTellsNoTenantOfTheOthersRows() throws SQLException {
-        change("CREATE ROLE prober LOGIN");
-        try (Connection mirror = new User("prober", "--as-source").connect("live")) {
+        change("CREATE ROLE sizer LOGIN");
+        try (Connection mirror = new User("sizer", "--as-source").connect("live")) {
             QueryExecutor.DUCKDB.chosenIn(mirror);
             var run = new AtomicInteger();
             Eventually.until("the query has a shape", () -> {
