@@ -1,7 +1,6 @@
 package io.tidewater.dialect.function;
 
 import com.google.common.collect.ImmutableBiMap;
-
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Call;
@@ -31,9 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** What tools use to read the catalog, and the functions that belong to no family. */
 final class SystemFunctions {
     /** The types that no value has, but by which tools tell kinds of function apart. */
-private static final ImmutableBiMap<String, Integer> PSEUDO_TYPES = ImmutableBiMap.of("cstring", 2275, "void", 2278, "trigger", 2279, "internal", 2281, "event_trigger", 3838);
+    private static final ImmutableBiMap<String, Integer> PSEUDO_TYPES =
+            ImmutableBiMap.of("cstring", 2275, "void", 2278, "trigger", 2279, "internal", 2281, "event_trigger", 3838);
 
-private SystemFunctions() {}
+    private SystemFunctions() {}
 
     static void define(FunctionTable table) {
         table.scalar("#fail(text, text) text").java((String code, String message) -> {
@@ -59,7 +59,8 @@ private SystemFunctions() {}
             WHEN $1 IS NOT NULL THEN coalesce("#as_printed"(coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text)), '???') END""");
         table.scalar("#type_name(oid, int4) text")
                 .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue())
-                        .map(type -> SqlTypes.format(type, modifier.intValue())).orElse(PSEUDO_TYPES.inverse().get(oid.intValue())));
+                        .map(type -> SqlTypes.format(type, modifier.intValue()))
+                        .orElse(PSEUDO_TYPES.inverse().get(oid.intValue())));
 
         // The server defines this again, as an object that maps ids to names and names to ids.
         table.scalar("#user_types()").as("'{}'::json");
@@ -162,7 +163,8 @@ private SystemFunctions() {}
         table.scalar("#type_id(text) oid").java((String name) -> {
             TypeName parsed = TypeName.parse(name);
             return SqlTypes.find(parsed)
-                    .map(type -> (parsed.array() ? type.array() : type).oid()).orElse(parsed.schema() == null && !parsed.array() ? PSEUDO_TYPES.get(parsed.name()) : null);
+                    .map(type -> (parsed.array() ? type.array() : type).oid())
+                    .orElse(parsed.schema() == null && !parsed.array() ? PSEUDO_TYPES.get(parsed.name()) : null);
         });
         table.scalar("#user_type_name(text)").by(site -> {
             NameRules rules = site.functions().catalog().nameRules();

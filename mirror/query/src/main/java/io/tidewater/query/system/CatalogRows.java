@@ -239,7 +239,7 @@ public final class CatalogRows {
             case "pg_constraint" -> addConstraints(out);
             case "tidewater_foreign_key_columns" -> foreignKeys.get().addColumns(out);
             case "pg_description" -> addComments(out);
-case "tidewater_view_queries" -> addViewQueries(out);
+            case "tidewater_view_queries" -> addViewQueries(out);
             case "tidewater_view_ids" ->
                 views.forEach(view -> out.add()
                         .with("id", view.id())
@@ -300,12 +300,14 @@ case "tidewater_view_queries" -> addViewQueries(out);
     }
 
     /** Tools expect every view to have a definition, so a feed has a comment. */
-private void addViewQueries(SystemRows out) {
-views.forEach(view -> out.add().with("oid", Part.TABLE.oid(view.id())).with("query", namespace.views().query(view).orElse(null)));
-feeds.forEach(table -> out.add().with("oid", Part.FEED.oid(table)).with("query", "/* a change feed */"));
-}
+    private void addViewQueries(SystemRows out) {
+        views.forEach(view -> out.add()
+                .with("oid", Part.TABLE.oid(view.id()))
+                .with("query", namespace.views().query(view).orElse(null)));
+        feeds.forEach(table -> out.add().with("oid", Part.FEED.oid(table)).with("query", "/* a change feed */"));
+    }
 
-/** By oid, for the views that have any. */
+    /** By oid, for the views that have any. */
     private Map<Long, List<String>> viewOptions() {
         Map<Long, List<String>> all = new HashMap<>();
         for (SourceView view : views) {
