@@ -74,6 +74,19 @@ class OddSourceTest extends OnEachVersion {
         assertThatThrownBy(() -> Readiness.check(rig.config())).hasMessageContaining("no pg_walfile_name");
     }
 
+    @Test
+    void theCheckTriesTheCallsOnSlotsWithoutMakingOne() {
+        assertThat(Readiness.check(rig.config())).noneMatch(line -> line.contains("Catches up slowly"));
+        rig.sql(unsupported("pg_copy_logical_replication_slot", "name, name, boolean"));
+        assertThat(Readiness.check(rig.config())).anyMatch(line -> line.contains("Catches up slowly"));
+        assertThat(rig.query("SELECT 1 FROM pg_replication_slots WHERE database = current_database()")).isEmpty();
+
+        rig.sql(unsupported("pg_replication_slot_advance", "name, pg_lsn"));
+
+        assertThatThrownBy(() -> Readiness.check(rig.config()))
+                .hasMessageContaining("Capture needs pg_replication_slot_advance");
+    }
+
     private static String unsupported(String function, String parameters) {
         return """
                 SET allow_system_table_mods = on; ALTER FUNCTION %1$s(%2$s) RENAME TO hidden;

@@ -7,6 +7,7 @@ import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.table.schema.Attributes;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,9 +17,13 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Checks that a database can be mirrored, and says what mirroring will do to it. It changes nothing. */
 public final class Readiness {
+    private static final String OR_LEAVE_OUT =
+            "Or leave those tables out, as a managed service's own must be: --set source.tables='public.*' mirrors only that schema.";
+
     private Readiness() {}
 
     /**
@@ -54,12 +59,17 @@ public final class Readiness {
             }
             refuse(database, problems);
             var _ = Server.Run.of(link); // A managed service may lack a function that this needs.
+            var _ = VisibleTransactions.export(link);
             checkExclusions.accept(link);
             // The installed functions know best what they would do. Closing the connection takes them away again.
             link.run("BEGIN");
+            refuse(database, NeededCalls.problems(link));
             Ownership.claim(link);
             Installation.installInTransaction(link, config);
-            refuse(database, Installation.outOfReach(link).values());
+            Collection<String> outOfReach = Installation.outOfReach(link).values();
+            if (!outOfReach.isEmpty()) {
+                refuse(database, Stream.concat(outOfReach.stream(), Stream.of(OR_LEAVE_OUT)).toList());
+            }
             refuse(database, Clashes.fatal(link));
             List<String> plan = plan(link, config);
             visitor.accept(link);
@@ -174,6 +184,7 @@ public final class Readiness {
                         ? "Adds a trigger to each mirrored table that refuses writes past source.max_backlog, even while Tidewater is down."
                         : "Holds log until the mirror has it, without a bound, because source.guard is off.");
         lines.addAll(Clashes.lesser(link));
+        lines.addAll(NeededCalls.drawbacks(link));
         return lines;
     }
 
