@@ -132,7 +132,7 @@ record Outline(
         List<Long> labels = Maps.difference(spellings, known.spellings()).entriesDiffering().keySet().stream()
                 .filter(oid -> labelWriters.containsKey(oid) && !writers.get().contains(labelWriters.get(oid)))
                 .toList();
-        if (!wrote.test(known.oid(), numbers) || !wrote.test(UnseenDdl.SPELLINGS, labels)) {
+        if (!wrote.test(known.oid(), numbers) || !wrote.test(Tripwires.SPELLINGS, labels)) {
             return Optional.of("its columns");
         }
         Set<Long> leaves = Set.copyOf(known.leaves());

@@ -1,9 +1,11 @@
 package io.tidewater.postgres.audit;
 
+import static io.tidewater.postgres.audit.Tripwires.SPELLINGS;
+import static io.tidewater.postgres.audit.Tripwires.VIEWS;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -20,7 +22,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -41,11 +42,6 @@ final class UnseenDdl {
     private static final Duration LEAST_REST = Duration.ofMillis(20);
     private static final int REST_PER_WORK = 5;
 
-    /** See {@code versions} in {@code outline.sql}. */
-    static final long SPELLINGS = 0;
-
-    private static final long VIEWS = 3;
-
     private final Environment environment;
     private final MirrorCatalog catalog;
     private final Receipts receipts;
@@ -58,8 +54,10 @@ final class UnseenDdl {
     /** By a table's oid, the places of the notices that it waits for. */
     private final Multimap<Long, Long> putOff = HashMultimap.create();
 
-    private Map<Long, Long> versions = Map.of();
-    private @Nullable Long sumOfVersions;
+    private final Tripwires tripwires = new Tripwires();
+
+    /** The relations that were created up to this place in the log are on the wires. */
+    private long wiredThrough;
 
     private long lookedThrough;
     private long leastWorkNanos = Duration.ofMillis(1).toNanos();
@@ -91,7 +89,8 @@ final class UnseenDdl {
                 || (endOfCommit <= lookedThrough && judgedNotice == receipts.lastBrought())) {
             return;
         }
-        Set<Long> due = endOfCommit > lookedThrough ? look(endOfCommit) : new HashSet<>();
+        boolean expectsNew = wiredThrough == 0 || (endOfCommit > wiredThrough && judgedNotice != receipts.lastBrought());
+        Set<Long> due = expectsNew || endOfCommit > lookedThrough ? look(endOfCommit, expectsNew) : new HashSet<>();
         routines.resume(endOfCommit);
         putOff.forEach((oid, place) -> {
             if (!receipts.isAwaited(place, endOfCommit)) {
@@ -105,35 +104,24 @@ final class UnseenDdl {
     }
 
     /** The oids of the tables that may have changed since the last look. */
-    private Set<Long> look(long endOfCommit) {
+    private Set<Long> look(long endOfCommit, boolean expectsNew) {
         environment.sleep(Duration.ofNanos(Math.max(0, restedNanos - environment.nanoTime())));
         SourceConnection link = receipts.link();
         lookedThrough = SlotState.endOfLog(link);
         long start = environment.nanoTime();
-        Long seen = link.number("SELECT sum(version) FROM @mirror@.versions()");
+        Set<Long> changed = tripwires.changes(link, expectsNew);
         long end = environment.nanoTime();
         // Waiting for a processor or the network is no work for the source, and must not be waited for again.
         leastWorkNanos = Math.min(end - start, leastWorkNanos + leastWorkNanos / 8 + 1);
         restedNanos = end + Math.max(LEAST_REST.toNanos(), REST_PER_WORK * leastWorkNanos);
-        if (seen.equals(sumOfVersions)) {
-            return new HashSet<>();
-        }
-        Map<Long, Long> before = versions;
-        versions =
-                link
-                        .query("SELECT * FROM @mirror@.versions()", row -> Map.entry(row.getLong(1), row.getLong(2)))
-                        .stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-        Set<Long> changed = Sets.union(before.keySet(), versions.keySet()).stream()
-                .filter(oid -> !Objects.equals(before.get(oid), versions.get(oid)))
-                .collect(Collectors.toCollection(HashSet::new));
-        if (sumOfVersions == null) {
+        if (wiredThrough == 0) {
             changed.add(VIEWS);
-            catalog.stored()
-                    .tables()
-                    .forEach(table -> changed.add(table.source().oid()));
+            catalog.tables().forEach(table -> changed.add(table.source().oid()));
         }
-        sumOfVersions = versions.values().stream().mapToLong(Long::longValue).sum();
+        wiredThrough = expectsNew ? lookedThrough : wiredThrough;
+        if (changed.isEmpty()) {
+            return changed;
+        }
         if (changed.remove(UnseenRoutines.KEY)) {
             routines.check(endOfCommit);
         }

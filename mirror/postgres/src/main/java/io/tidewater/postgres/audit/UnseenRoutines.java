@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of {@link UnseenDdl} for functions, operators and casts. */
 final class UnseenRoutines {
-    /** What stands for them in {@code versions}, and in the receipts of functions' notices. */
+    /** What stands for them in {@link Tripwires}, and in the receipts of functions' notices. */
     static final long KEY = 4;
 
     private record Outline(long oid, long stamp, String namespace, String name) {}

@@ -31,6 +31,7 @@ public record SourceDatabase(
     private static final String SESSION = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
             SET search_path = pg_catalog; SET row_security = off; SET standard_conforming_strings = on; SET jit = off;
+            SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off;
             SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
             SET quote_all_identifiers = off; SET array_nulls = on; SET enable_tidscan = on;
             SET idle_session_timeout = 0; SET synchronous_commit = local; SET client_min_messages = warning;

@@ -43,7 +43,7 @@ final class Piece implements AutoCloseable {
 
     private final List<ByteOutput> bundles = new ArrayList<>();
     private final Spool overflow;
-    private ByteOutput last = newBundle();
+    private ByteOutput last = new ByteOutput();
     private int rows;
 
     Piece(int number, PageRange range, VisibleTransactions snapshot, Path file) {

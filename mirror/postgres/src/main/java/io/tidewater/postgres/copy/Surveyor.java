@@ -25,6 +25,10 @@ import java.util.concurrent.TimeUnit;
 final class Surveyor implements AutoCloseable {
     private static final long FIRST_POLL_MILLIS = 5;
     private static final long LONGEST_POLL_MILLIS = 200;
+
+    /** Each takes a connection. */
+    private static final int MAX_KEPT_SNAPSHOTS = 5;
+
     private static final String SHORT_LOCK_WAITS = "SET lock_timeout = '200ms'";
 
     /** A table that others have locked, or wait to, is taken to be as large as it last was. */
@@ -48,6 +52,7 @@ final class Surveyor implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("postgres-survey").factory());
     private final Deque<SourceConnection> idle = new ArrayDeque<>();
+    private int keptSnapshots;
 
     Surveyor(SourceDatabase database) {
         this.links = new SourceConnections(database);
@@ -68,13 +73,19 @@ final class Surveyor implements AutoCloseable {
     /** Cancelling the result ends the wait for the table's writers. */
     CompletableFuture<Survey> survey(SourceTable table, boolean keepSnapshot) {
         var result = new CompletableFuture<Survey>();
-        afterWriters(table, result, () -> {
-            Survey survey = measure(table, keepSnapshot);
-            if (!result.complete(survey)) {
-                release(survey);
-            }
-        });
+        afterWriters(table, result, () -> survey(table, keepSnapshot, result));
         return result;
+    }
+
+    private void survey(SourceTable table, boolean keepSnapshot, CompletableFuture<Survey> result) {
+        if (keepSnapshot && keptSnapshots >= MAX_KEPT_SNAPSHOTS) {
+            later(FIRST_POLL_MILLIS, result, () -> survey(table, true, result));
+            return;
+        }
+        Survey survey = measure(table, keepSnapshot);
+        if (!result.complete(survey)) {
+            release(survey);
+        }
     }
 
     /** Checks the description as a survey does, but measures nothing, which would take the table's lock. */
@@ -157,6 +168,7 @@ final class Surveyor implements AutoCloseable {
         } finally {
             if (kept) {
                 idle.remove(link);
+                keptSnapshots++;
             } else {
                 link.run("ROLLBACK");
             }
@@ -172,6 +184,7 @@ final class Surveyor implements AutoCloseable {
         survey.shared()
                 .map(Shared::holder)
                 .ifPresent(holder -> thread.execute(() -> {
+                    keptSnapshots--;
                     try {
                         holder.run("ROLLBACK");
                         idle.add(holder);

@@ -1,12 +1,11 @@
 package io.tidewater.postgres.install;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,14 +55,13 @@ public final class Announcer {
     }
 
     public void announce(Collection<Long> tables) {
-        List<Long> prepared = new ArrayList<>();
-        for (long table : tables) {
-            if (succeeds(table, Step.PREPARE, () -> prepare(link, table, false))) {
-                prepared.add(table);
+        for (List<Long> some : Iterables.partition(tables, TABLES_PER_COMMIT)) {
+            List<Long> prepared = some.stream()
+                    .filter(table -> succeeds(table, Step.PREPARE, () -> prepare(link, table, false)))
+                    .toList();
+            if (!prepared.isEmpty()) {
+                describe(prepared, false);
             }
-        }
-        for (List<Long> some : Lists.partition(prepared, TABLES_PER_COMMIT)) {
-            describe(some, false);
         }
     }
 

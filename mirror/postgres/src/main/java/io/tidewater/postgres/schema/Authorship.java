@@ -48,7 +48,7 @@ public final class Authorship {
                         .limit(CHANGES_KEPT)
                         .map(SharedChange::object)
                         .collect(Collectors.toSet()));
-        return new Stored(Map.copyOf(authors), Map.copyOf(changes));
+        return new Stored(new HashMap<>(authors), Map.copyOf(changes));
     }
 
     public void note(long relation, Origin origin) {

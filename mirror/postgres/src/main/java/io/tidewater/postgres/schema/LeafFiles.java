@@ -18,7 +18,7 @@ public final class LeafFiles {
 
     Map<Long, Long> stored(Set<Long> leaves) {
         files.keySet().retainAll(leaves);
-        return Map.copyOf(files);
+        return new HashMap<>(files);
     }
 
     public long of(long leaf) {

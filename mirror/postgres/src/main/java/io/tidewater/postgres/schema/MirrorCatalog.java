@@ -103,6 +103,10 @@ public final class MirrorCatalog {
                     authorship);
         }
 
+        public Stored withTables(List<MirroredTable> others) {
+            return new Stored(nextId, others, database, pending, absentees, formerNames, unproven, files, sightings, authorship);
+        }
+
         public boolean isPending(MirroredTable table) {
             return pending.orElseThrow().contains(table.id());
         }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Changing an enum or a composite type and giving a column that type take no common lock, so each transaction can miss
@@ -33,8 +34,10 @@ final class Respellings {
         if (!respells && described.isEmpty()) {
             return List.of();
         }
-        List<MirroredTable> stale = catalog.withSpellings().stream()
-                .filter(table -> respells || described.contains(table.source().oid()))
+        Stream<MirroredTable> suspects = respells
+                ? catalog.withSpellings().stream()
+                : described.stream().flatMap(oid -> catalog.find(oid).filter(table -> table.source().oid() == oid).stream());
+        List<MirroredTable> stale = suspects
                 .filter(table -> table.source().isRespelledBy(spellings))
                 .toList();
         described.clear();

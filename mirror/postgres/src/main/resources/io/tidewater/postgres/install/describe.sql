@@ -27,8 +27,7 @@ CREATE OR REPLACE FUNCTION @mirror@.ties (root oid) RETURNS json LANGUAGE plpgsq
 DECLARE parts oid[] := @mirror@.parts(root);
 BEGIN RETURN (
   SELECT json_build_object(
-    'published', jsonb_build_object(root, 0) || (SELECT coalesce(jsonb_object_agg(prrelid, oid::bigint), '{}')
-      FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (parts)),
+    'published', jsonb_build_object(root, 0) || (SELECT coalesce(jsonb_object_agg(relation, id::bigint), '{}') FROM @mirror@.memberships(parts)),
     'attached', (SELECT coalesce(jsonb_object_agg(inhrelid, xmin::text::bigint), '{}')
       FROM pg_inherits WHERE inhrelid = ANY (parts) AND inhrelid <> root),
     'toasts', (SELECT coalesce(jsonb_object_agg(oid, reltoastrelid::bigint), '{}') FROM pg_class WHERE oid = ANY (parts) AND reltoastrelid <> 0))

@@ -322,7 +322,7 @@ $$;
 
 -- Changes whenever those values may have, at a fraction of their cost. What is excluded is kept in functions too.
 CREATE OR REPLACE FUNCTION @mirror@.functions_digest () RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT concat(count(*), ' ', sum(xmin::text::bigint), ' ', CASE WHEN @mirror@.excludes_anything() THEN (SELECT sum(version) FROM @mirror@.versions()) END)
+  SELECT concat(count(*), ' ', sum(xmin::text::bigint), ' ', CASE WHEN @mirror@.excludes_anything() THEN (SELECT sum(version) FROM @mirror@.table_versions(NULL)) END)
   FROM (
     SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_namespace UNION ALL SELECT xmin FROM pg_enum
     UNION ALL SELECT xmin FROM pg_extension UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384

@@ -7,31 +7,68 @@ CREATE OR REPLACE FUNCTION @mirror@.view_outlines () RETURNS TABLE (id bigint, s
   WHERE c.oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
 $$;
 
--- By table, a number that changes with its definition or its partitions'. Table 0 stands for all that values print by.
--- Table 3 stands for the views, and 4 for the functions, operators and casts.
-CREATE OR REPLACE FUNCTION @mirror@.versions () RETURNS TABLE (root bigint, version bigint) LANGUAGE sql STABLE AS $$
-  WITH tables AS MATERIALIZED (
-    SELECT oid, xmin, relnamespace, CASE WHEN relkind = 'c' THEN 0 WHEN relispartition THEN coalesce(pg_partition_root(oid), oid) ELSE oid END AS root
-    FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'c') AND relpersistence <> 't')
-  SELECT root::bigint, sum(hashtext(version))::bigint FROM (
-    SELECT root, concat(t.oid, ' ', t.xmin, ' ', n.nspname) FROM tables t JOIN pg_namespace n ON n.oid = relnamespace
-    UNION ALL SELECT root, a.xmin::text FROM tables t JOIN pg_attribute a ON attrelid = t.oid WHERE attnum > 0
-    UNION ALL SELECT root, i.xmin::text FROM tables t JOIN pg_index i ON indrelid = t.oid WHERE indisprimary
-    UNION ALL SELECT root, 'detaching' FROM tables t JOIN pg_inherits ON inhparent = t.oid WHERE inhdetachpending
-    UNION ALL SELECT root, r.oid::text FROM tables t JOIN pg_publication_rel r ON prrelid = t.oid
-      JOIN pg_publication p ON p.oid = prpubid AND pubname = '@mirror@'
-    UNION ALL SELECT coalesce(pg_partition_root(relation), relation), reason FROM @mirror@.irregular_tables()
-    UNION ALL SELECT 4, concat(count(*), ' ', sum(xmin::text::bigint)) FROM (
-      SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
-      UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_namespace) routines
-    UNION ALL SELECT 3, v::text FROM @mirror@.view_outlines() v
-    UNION ALL SELECT 0, xmin::text FROM pg_enum) parts(root, version)
-  GROUP BY root
+-- The relations whose definitions matter, each under its table. Table 0 stands for the composite types, and 3 for the views.
+CREATE OR REPLACE FUNCTION @mirror@.watched () RETURNS TABLE (id oid, root oid, wire int, version text) LANGUAGE sql STABLE AS $$
+  SELECT oid, root, (root::bigint % 31)::int, concat(oid, ' ', xmin, ' ', relnamespace::regnamespace) FROM (
+    SELECT oid, xmin, relnamespace,
+      CASE WHEN relkind = 'c' THEN 0 WHEN relkind = 'v' THEN 3 WHEN relispartition THEN coalesce(pg_partition_root(oid), oid) ELSE oid END AS root
+    FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f', 'c', 'v') AND relpersistence <> 't') relations
 $$;
 
--- Version 0.4.0 guessed with these which statement had made a file.
+-- It claims to be immutable, so that a statement's result changes exactly when PostgreSQL plans it anew.
+CREATE OR REPLACE FUNCTION @mirror@.plan_id () RETURNS uuid LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN RETURN gen_random_uuid();
+END $$;
+
+-- A tripwire is a prepared statement that names relations without using them. Any DDL on one of them discards its plan.
+-- Returns the wires that had to be laid anew, since they lacked a relation or had a spare one.
+CREATE OR REPLACE FUNCTION @mirror@.lay_tripwires () RETURNS SETOF int LANGUAGE plpgsql AS $$
+DECLARE wanted record;
+BEGIN
+  FOR wanted IN SELECT wire, array_agg(id) AS ids, sum(hashoidextended(id, 0))::text AS digest FROM @mirror@.watched() GROUP BY wire LOOP
+    CONTINUE WHEN current_setting('@mirror@.wire_' || wanted.wire, true) = wanted.digest;
+    IF current_setting('@mirror@.wire_' || wanted.wire, true) <> '' THEN EXECUTE 'DEALLOCATE wire_' || wanted.wire; END IF;
+    EXECUTE format('PREPARE wire_%s AS SELECT @mirror@.plan_id(), CASE WHEN false THEN ARRAY[%s] END',
+      wanted.wire, (SELECT string_agg(format('%L::regclass', id), ',') FROM unnest(wanted.ids) id));
+    PERFORM set_config('@mirror@.wire_' || wanted.wire, wanted.digest, false);
+    RETURN NEXT wanted.wire;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.tripwire (wire int) RETURNS uuid LANGUAGE plpgsql AS $$
+DECLARE answer record;
+BEGIN
+  EXECUTE 'EXECUTE wire_' || wire INTO answer;
+  RETURN answer.plan_id;
+END $$;
+
+-- For each table on these wires, or on any, a number that changes with its definition or its partitions'.
+CREATE OR REPLACE FUNCTION @mirror@.table_versions (wires int[]) RETURNS TABLE (root bigint, version bigint, wire int) LANGUAGE sql STABLE AS $$
+  WITH tables AS MATERIALIZED (SELECT * FROM @mirror@.watched() w WHERE wires IS NULL OR w.wire = ANY (wires))
+  SELECT root::bigint, sum(hashtext(version))::bigint, wire FROM (
+    SELECT root, wire, concat_ws(' ', version,
+      ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum),
+      ARRAY(SELECT xmin FROM pg_index WHERE indrelid = id AND indisprimary),
+      ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN'),
+      ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id AND inhdetachpending),
+      ARRAY(SELECT oid FROM pg_publication_rel WHERE prrelid = id ORDER BY prpubid)) FROM tables
+    UNION ALL SELECT root, wire, reason FROM tables JOIN @mirror@.irregular_tables() ON relation = id) parts(root, wire, version)
+  GROUP BY root, wire
+$$;
+
+-- The same for what trips no wire: the labels of enums, what extensions claim, and the functions, operators and casts.
+CREATE OR REPLACE FUNCTION @mirror@.other_versions () RETURNS TABLE (labels text, claims text, routines text) LANGUAGE sql STABLE AS $$
+  SELECT (SELECT concat(sum(hashtext(xmin::text))) FROM pg_enum),
+    (SELECT concat(sum(hashoid(relation))) FROM (SELECT relation FROM @mirror@.taken_over() UNION ALL
+      SELECT objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e') claims),
+    (SELECT concat(count(*), ' ', sum(xmin::text::bigint)) FROM (
+      SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_namespace) routines)
+$$;
+
+-- Version 0.4.0 had these.
 DO $$ BEGIN
-  DROP FUNCTION IF EXISTS @mirror@.maker, @mirror@.looks_rebuilt, @mirror@.oids_between;
+  DROP FUNCTION IF EXISTS @mirror@.maker, @mirror@.looks_rebuilt, @mirror@.oids_between, @mirror@.versions;
 END $$;
 
 -- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.

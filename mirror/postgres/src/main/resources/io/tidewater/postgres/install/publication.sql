@@ -1,8 +1,13 @@
 -- Whether the log is told of all that is in scope.
+-- These relations' rows in the publication. As a join, PostgreSQL would go through those of all its tables.
+CREATE OR REPLACE FUNCTION @mirror@.memberships (relations oid[]) RETURNS TABLE (id oid, relation oid) LANGUAGE plpgsql STABLE ROWS 1 AS $$
+BEGIN RETURN QUERY SELECT oid, prrelid FROM pg_publication_rel
+  WHERE prrelid = ANY (relations) AND (SELECT bool_or(pubname = '@mirror@') FROM pg_publication p WHERE p.oid = prpubid);
+END $$;
+
 -- A partition is published through its root, so that creating one need not lock the publication.
 CREATE OR REPLACE FUNCTION @mirror@.is_published (leaf oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
-  WHERE p.pubname = '@mirror@' AND r.prrelid = ANY (leaf || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf))));
+BEGIN RETURN EXISTS (SELECT FROM @mirror@.memberships(leaf || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf))));
 END $$;
 
 -- Whether the publication passes on every change of the tables in it.
