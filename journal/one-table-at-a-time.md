@@ -43,7 +43,7 @@ A concurrent drop of a replica identity cannot both succeed and leave updates wo
 - **A hold does not survive a resume.** `CopyProgress.since` already makes the slot keep a copy's waiting changes. A hold would need that, and its pending scans in the bookmark.
 - **Only live tables are held.** A table under copy or refill still makes the stream wait for large values or a dropped partition. `KeyedCopy` has a queue that could take the first; the second needs a transition from `MENDING` to `HELD` and back.
 - **Routine work closes a large table.** Only the first way above avoids that. Short of it, a drop could close just that partition's range with a `Gap`.
-- **An idle open transaction** stalls the stream in the slot's reader, where no phase helps.
+- **An idle open transaction** stalls the stream in the slot's reader, where no phase helps. [Later work](sparing-the-primary.md) eased that, and took most large values from the source.
 - The stream also still waits for its look at the source's catalog before each commit.
 
 ## An independent try

@@ -31,12 +31,17 @@ class ManyTablesTest extends OnEachVersion {
             rig.caughtUp();
             return catalogKey().endsWith(".patch");
         });
-        rig.sql("DROP TABLE t21; DROP VIEW v; ALTER TABLE t22 RENAME TO renamed; CREATE TABLE later (id int PRIMARY KEY)");
+        rig.sql(
+                "DROP TABLE t21; DROP VIEW v; ALTER TABLE t22 RENAME TO renamed; CREATE TABLE later (id int PRIMARY KEY)");
         Snapshot before = rig.settled();
-        Eventually.until("older ones are deleted", () -> rig.store.list("postgres/catalog/", "", 10).size() <= 2);
+        Eventually.until(
+                "older ones are deleted",
+                () -> rig.store.list("postgres/catalog/", "", 10).size() <= 2);
         rig.stopCapture();
 
-        MirrorCatalog.Stored stored = new CatalogStore(Environment.SYSTEM, rig.store).load(catalogKey()).orElseThrow();
+        MirrorCatalog.Stored stored = new CatalogStore(Environment.SYSTEM, rig.store)
+                .load(catalogKey())
+                .orElseThrow();
         assertThat(stored.tables()).map(MirroredTable::schema).containsExactlyInAnyOrderElementsOf(before.tables());
         assertThat(stored.database()).isEqualTo(rig.published().database());
         rig.sql("INSERT INTO later VALUES (1); UPDATE renamed SET id = 0");
@@ -48,11 +53,14 @@ class ManyTablesTest extends OnEachVersion {
 
     @Test
     void ddlTripsOnlyTheWireOfItsTableAndWritesTripNone() {
-        rig.sql("CREATE TABLE a (n int) WITH (autovacuum_enabled = off); CREATE TABLE b (n int) WITH (autovacuum_enabled = off)");
+        rig.sql(
+                "CREATE TABLE a (n int) WITH (autovacuum_enabled = off); CREATE TABLE b (n int) WITH (autovacuum_enabled = off)");
         rig.install();
         String mirror = SourceDatabase.of(rig.config()).name();
         rig.sql("SELECT %s.lay_tripwires()".formatted(mirror));
-        String plans = "SELECT id::regclass, %s.tripwire(wire) FROM %1$s.watched() WHERE id IN ('a'::regclass, 'b'::regclass)".formatted(mirror);
+        String plans =
+                "SELECT id::regclass, %s.tripwire(wire) FROM %1$s.watched() WHERE id IN ('a'::regclass, 'b'::regclass)"
+                        .formatted(mirror);
 
         // PostgreSQL may discard any plan at any time.
         Eventually.until("the other wire stays taut", () -> {
@@ -66,6 +74,7 @@ class ManyTablesTest extends OnEachVersion {
     }
 
     private String catalogKey() {
-        return Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow()).catalog();
+        return Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())
+                .catalog();
     }
 }

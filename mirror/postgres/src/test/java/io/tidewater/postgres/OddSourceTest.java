@@ -79,7 +79,8 @@ class OddSourceTest extends OnEachVersion {
         assertThat(Readiness.check(rig.config())).noneMatch(line -> line.contains("Catches up slowly"));
         rig.sql(unsupported("pg_copy_logical_replication_slot", "name, name, boolean"));
         assertThat(Readiness.check(rig.config())).anyMatch(line -> line.contains("Catches up slowly"));
-        assertThat(rig.query("SELECT 1 FROM pg_replication_slots WHERE database = current_database()")).isEmpty();
+        assertThat(rig.query("SELECT 1 FROM pg_replication_slots WHERE database = current_database()"))
+                .isEmpty();
 
         rig.sql(unsupported("pg_replication_slot_advance", "name, pg_lsn"));
 

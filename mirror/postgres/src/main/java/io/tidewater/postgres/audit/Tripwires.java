@@ -87,7 +87,8 @@ final class Tripwires {
                 .forEach(cell -> now.put(cell.getRowKey(), cell.getColumnKey(), cell.getValue()));
         Set<Long> changed = new HashSet<>();
         for (int wire : wires) {
-            Sets.symmetricDifference(versions.row(wire).entrySet(), now.row(wire).entrySet())
+            Sets.symmetricDifference(
+                            versions.row(wire).entrySet(), now.row(wire).entrySet())
                     .forEach(version -> changed.add(version.getKey()));
             versions.row(wire).clear();
         }

@@ -89,7 +89,8 @@ final class UnseenDdl {
                 || (endOfCommit <= lookedThrough && judgedNotice == receipts.lastBrought())) {
             return;
         }
-        boolean expectsNew = wiredThrough == 0 || (endOfCommit > wiredThrough && judgedNotice != receipts.lastBrought());
+        boolean expectsNew =
+                wiredThrough == 0 || (endOfCommit > wiredThrough && judgedNotice != receipts.lastBrought());
         Set<Long> due = expectsNew || endOfCommit > lookedThrough ? look(endOfCommit, expectsNew) : new HashSet<>();
         routines.resume(endOfCommit);
         putOff.forEach((oid, place) -> {

@@ -25,7 +25,9 @@ record CatalogPatch(String base, List<MirroredTable> tables, Set<Integer> droppe
     static CatalogPatch between(String base, MirrorCatalog.Stored before, MirrorCatalog.Stored after) {
         return new CatalogPatch(
                 base,
-                after.tables().stream().filter(Predicate.not(instancesOf(before)::contains)).toList(),
+                after.tables().stream()
+                        .filter(Predicate.not(instancesOf(before)::contains))
+                        .toList(),
                 Set.copyOf(Sets.difference(byId(before).keySet(), byId(after).keySet())),
                 difference(withoutTables(before), withoutTables(after)));
     }

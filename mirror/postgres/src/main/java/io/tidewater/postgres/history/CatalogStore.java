@@ -47,7 +47,8 @@ public final class CatalogStore {
         }
 
         Object content() {
-            return base.<Object>map(it -> CatalogPatch.between(it.key, it.catalog, catalog)).orElse(catalog);
+            return base.<Object>map(it -> CatalogPatch.between(it.key, it.catalog, catalog))
+                    .orElse(catalog);
         }
     }
 
@@ -78,7 +79,10 @@ public final class CatalogStore {
         int tables = catalog.tables().size();
         // Patches grow with each change. This limit makes them and the whole ones cost alike.
         Optional<Staged> base = lastWhole.filter(_ -> tables >= MANY_TABLES
-                && catalog.tables().stream().filter(it -> !tablesOfLastWhole.contains(it)).count() < Math.sqrt(2.0 * tables));
+                && catalog.tables().stream()
+                                .filter(it -> !tablesOfLastWhole.contains(it))
+                                .count()
+                        < Math.sqrt(2.0 * tables));
         String key = "%s%019d-%s%s".formatted(PREFIX, position, environment.newId(), base.isPresent() ? PATCH : "");
         var version = new Version(key, catalog, base.map(Staged::version));
         var next = new Staged(version, Suppliers.memoize(() -> {
@@ -138,7 +142,8 @@ public final class CatalogStore {
         }
         try (var in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
             if (!key.endsWith(PATCH)) {
-                return Optional.of(new Version(key, Json.parse(in.readAllBytes(), MirrorCatalog.Stored.class), Optional.empty()));
+                return Optional.of(
+                        new Version(key, Json.parse(in.readAllBytes(), MirrorCatalog.Stored.class), Optional.empty()));
             }
             CatalogPatch patch = Json.parse(in.readAllBytes(), CatalogPatch.class);
             return read(patch.base()).map(base -> new Version(key, patch.appliedTo(base.catalog()), Optional.of(base)));
@@ -159,7 +164,8 @@ public final class CatalogStore {
         if (!key.equals(swept) || environment.nanoTime() - sweptNanos >= INTERVAL.toNanos()) {
             swept = key;
             sweptNanos = environment.nanoTime();
-            current.filter(it -> it.key().equals(key)).ifPresent(it -> environment.io().execute(() -> sweep(it)));
+            current.filter(it -> it.key().equals(key))
+                    .ifPresent(it -> environment.io().execute(() -> sweep(it)));
         }
     }
 

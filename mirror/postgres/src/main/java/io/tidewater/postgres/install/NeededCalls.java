@@ -32,7 +32,8 @@ final class NeededCalls {
                 "pg_replication_slot_advance('-', '0/1')",
                 "pg_drop_replication_slot('-')");
         return problems.isEmpty() && !tellsPlacesOfMessages(link)
-                ? List.of("pg_logical_emit_message does not return the message's place in the log, by which capture tells its own messages from forged ones.")
+                ? List.of(
+                        "pg_logical_emit_message does not return the message's place in the log, by which capture tells its own messages from forged ones.")
                 : problems;
     }
 

@@ -68,7 +68,10 @@ public final class Readiness {
             Installation.installInTransaction(link, config);
             Collection<String> outOfReach = Installation.outOfReach(link).values();
             if (!outOfReach.isEmpty()) {
-                refuse(database, Stream.concat(outOfReach.stream(), Stream.of(OR_LEAVE_OUT)).toList());
+                refuse(
+                        database,
+                        Stream.concat(outOfReach.stream(), Stream.of(OR_LEAVE_OUT))
+                                .toList());
             }
             refuse(database, Clashes.fatal(link));
             List<String> plan = plan(link, config);

@@ -104,7 +104,8 @@ public final class MirrorCatalog {
         }
 
         public Stored withTables(List<MirroredTable> others) {
-            return new Stored(nextId, others, database, pending, absentees, formerNames, unproven, files, sightings, authorship);
+            return new Stored(
+                    nextId, others, database, pending, absentees, formerNames, unproven, files, sightings, authorship);
         }
 
         public boolean isPending(MirroredTable table) {

@@ -36,9 +36,10 @@ final class Respellings {
         }
         Stream<MirroredTable> suspects = respells
                 ? catalog.withSpellings().stream()
-                : described.stream().flatMap(oid -> catalog.find(oid).filter(table -> table.source().oid() == oid).stream());
-        List<MirroredTable> stale = suspects
-                .filter(table -> table.source().isRespelledBy(spellings))
+                : described.stream()
+                        .flatMap(oid ->
+                                catalog.find(oid).filter(table -> table.source().oid() == oid).stream());
+        List<MirroredTable> stale = suspects.filter(table -> table.source().isRespelledBy(spellings))
                 .toList();
         described.clear();
         respells = false;
