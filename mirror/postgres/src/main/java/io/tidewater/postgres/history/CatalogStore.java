@@ -53,7 +53,11 @@ public final class CatalogStore {
     }
 
     /** @param upload stores it and its base, once */
-    private record Staged(Version version, Supplier<?> upload) {}
+    private record Staged(Version version, Supplier<?> upload) {
+        void store() {
+            var _ = upload.get();
+        }
+    }
 
     private final Environment environment;
     private final ObjectStore store;
@@ -86,7 +90,7 @@ public final class CatalogStore {
         String key = "%s%019d-%s%s".formatted(PREFIX, position, environment.newId(), base.isPresent() ? PATCH : "");
         var version = new Version(key, catalog, base.map(Staged::version));
         var next = new Staged(version, Suppliers.memoize(() -> {
-            base.ifPresent(it -> it.upload().get());
+            base.ifPresent(Staged::store);
             write(version);
             return key;
         }));
@@ -100,7 +104,7 @@ public final class CatalogStore {
 
     /** Returns once the object exists. Any thread may call it. */
     public void ensureStored(String key) {
-        Optional.ofNullable(staged.get(key)).ifPresent(it -> it.upload().get());
+        Optional.ofNullable(staged.get(key)).ifPresent(Staged::store);
     }
 
     private void write(Version version) {
