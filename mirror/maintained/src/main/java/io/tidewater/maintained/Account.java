@@ -5,13 +5,16 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
-/** What a shape costs and what it saves, in nanoseconds of work. Waiting is none, or a slow node would build ever more. */
+/**
+ * What a shape costs and what it saves, in nanoseconds of work. Waiting is none, or a slow node would build ever more. Only a
+ * {@linkplain Policy#commonGap common} shape may cost more than it saves.
+ */
 final class Account {
     /** After a shape has failed to pay, its query must run for so many times the loss before the next try. */
     private static final int BACKOFF = 10;
 
     /** A scan costs a processor its time, and also an analyst, whose time is worth more. */
-    private static final int WORTH_OF_A_SCAN = 8;
+    private static final int WORTH_OF_A_COMMON_SCAN = 8;
 
     /** A shape is forgiven if its scans turn out to take so many times what it was judged by. */
     private static final int MISJUDGED = 3;
@@ -24,6 +27,7 @@ final class Account {
     record Figures(long hits, long misses, long upkeepNanos, long plainNanos) {}
 
     private final Policy policy;
+    private final Frequency frequency;
     private long hits;
     private long misses;
     private long upkeepNanos;
@@ -44,21 +48,35 @@ final class Account {
     // Since it was last started.
     private long invested;
     private long credit;
-    private long maxCredit;
+    private long advance;
     private long saved;
     private final RecentCores upkeepCores = new RecentCores(Duration.ofSeconds(20));
 
-    Account(Policy policy) {
+    /** @param queries counts all that the node has had */
+    Account(Policy policy, LongSupplier queries) {
         this.policy = policy;
+        frequency = new Frequency(queries);
+    }
+
+    synchronized void asked() {
+        frequency.noteRun();
+    }
+
+    synchronized boolean isCommon() {
+        return frequency.gap() <= policy.commonGap();
+    }
+
+    private int worthOfAScan() {
+        return isCommon() ? WORTH_OF_A_COMMON_SCAN : 1;
     }
 
     /** A part of a statement saves nothing if the rest of it is what takes the time. */
     synchronized void hit(long nanos, long nowNanos) {
         scanCores.add(Math.max(0, plainNanos - nanos), nowNanos);
-        long worth = WORTH_OF_A_SCAN * Math.clamp(plainNanos - nanos, -plainNanos, plainNanos);
+        long worth = worthOfAScan() * Math.clamp(plainNanos - nanos, -plainNanos, plainNanos);
         hits++;
         saved = Math.max(0, saved + worth);
-        credit = Math.min(maxCredit, credit + worth);
+        credit = Math.min(maxCredit(), credit + worth);
     }
 
     synchronized void scanStarted(LongSupplier costSoFar) {
@@ -84,6 +102,11 @@ final class Account {
         return spent + underWay();
     }
 
+    /** A scan pays off a loss at the same worth at which a hit would have made up for it. */
+    private long paid() {
+        return spentSoFar() - debt / worthOfAScan();
+    }
+
     private long underWay() {
         return scanning.stream().mapToLong(LongSupplier::getAsLong).sum();
     }
@@ -99,15 +122,19 @@ final class Account {
         spent = 0;
     }
 
-    /** The query took this long the plain way. */
-    synchronized void timed(long nanos) {
+    /** DuckDB took this long for a run. Java might have taken less, so it raises only a common shape's savings. */
+    synchronized void checked(long nanos) {
+        timed(isCommon() ? nanos : Math.min(nanos, plainNanos));
+    }
+
+    private void timed(long nanos) {
         plainNanos = plainNanos == 0 ? nanos : plainNanos + (nanos - plainNanos) / 4;
     }
 
     /** Whether running the query has by now cost about what building the shape from so many rows would. */
     synchronized boolean justifies(long rows) {
         return runs >= policy.minRuns()
-                && spentSoFar() - debt
+                && paid()
                         >= Math.max(
                                 policy.minSpent().toNanos(),
                                 rows * policy.buildPerRow().toNanos());
@@ -117,13 +144,22 @@ final class Account {
         invested = 0;
         saved = 0;
         upkeepCores.reset();
-        maxCredit = Math.max(policy.credit().toNanos(), spentSoFar() - debt);
-        credit = maxCredit;
+        advance = paid();
+        credit = maxCredit();
+    }
+
+    private long maxCredit() {
+        return Math.max(policy.credit().toNanos() / WORTH_OF_A_COMMON_SCAN * worthOfAScan(), advance);
     }
 
     /** Cheap runs for small keys can start a build for all keys, whose rows may each take far longer than is usual. */
     synchronized boolean hasBuiltTooLong(long nanos) {
-        return nanos / BUILD_OVERRUN > maxCredit;
+        return nanos / BUILD_OVERRUN > Math.max(policy.credit().toNanos(), advance);
+    }
+
+    /** The shape has taken so much heap for so long. */
+    synchronized void held(long bytes, long nanos) {
+        credit -= (long) (ShapeBudget.coresFor(bytes) * nanos);
     }
 
     /** Returns whether the shape still pays. Its first build was paid for in advance. */
@@ -143,7 +179,7 @@ final class Account {
         boolean misjudged = leastPlainNanos > plainNanos + plainNanos / 2;
         if (misjudged) {
             plainNanos = leastPlainNanos;
-            credit = maxCredit;
+            credit = maxCredit();
         }
         return misjudged;
     }

@@ -21,5 +21,7 @@ interface Allowance extends Cancellation {
     /** See {@link Reach#grain}. It stays the same. */
     long grain();
 
+    HeldKeys keys();
+
     TableRows open(Split split);
 }

@@ -6,6 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.shape.Shape;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.Waits;
@@ -45,6 +46,8 @@ public final class KeptShape implements Upkeep.Listener {
     private static final long SCAN_NANOS_PER_ROW = 3;
 
     private static final String UNPROVEN = "it has not yet run for as long as building it would take";
+
+    private static final String MOSTLY_SMALL = "most of its keys need no shape";
 
     /** By then a build has shown much of its size, and a slow one should keep no others waiting. */
     private static final long START_OF_BUILD_NANOS = Duration.ofSeconds(5).toNanos();
@@ -104,6 +107,8 @@ public final class KeptShape implements Upkeep.Listener {
     private volatile @Nullable LastLife lastLife;
 
     private volatile boolean barred;
+    private volatile boolean othersAreSmall;
+    private volatile long workedNanos;
     private volatile long askedNanos;
     private volatile long rowsToBuild;
     private volatile boolean lookedForCheckpoint;
@@ -115,7 +120,7 @@ public final class KeptShape implements Upkeep.Listener {
         lastSteps = Suppliers.memoize(() -> CompiledQuery.of(query.shape().lastSteps()));
         this.node = node;
         environment = node.environment;
-        account = new Account(node.policy);
+        account = new Account(node.policy, node.queries::sum);
         dueNanos = environment.nanoTime();
         int cores = Runtime.getRuntime().availableProcessors();
         scans = new Semaphore(Math.max(8, 2 * cores), true);
@@ -132,6 +137,8 @@ public final class KeptShape implements Upkeep.Listener {
         }
         long start = environment.nanoTime();
         askedNanos = start;
+        account.asked();
+        noteKeys(question, run);
         noteReach(question);
         // Otherwise the floor would pass the bound of a run that waits, which would then ask for a second shape.
         Cancellation waiting = run.query().and(() -> noteReach(question));
@@ -152,8 +159,9 @@ public final class KeptShape implements Upkeep.Listener {
                         run.moveOn().run();
                     }
                     long begun = run.query().workNanos();
-                    Optional<CompiledQuery.Result> rows =
-                            run.inTurn().apply(() -> Work.ifAffordable(() -> rows(state, question, run.evaluator())));
+                    Optional<CompiledQuery.Result> rows = now.keys().cover(question)
+                            ? run.inTurn().apply(() -> Work.ifAffordable(() -> rows(state, question, run.evaluator())))
+                            : Optional.empty();
                     if (rows.isPresent()) {
                         T answer = found.apply(rows.get());
                         account.hit(run.query().workNanos() - begun, environment.nanoTime());
@@ -173,6 +181,28 @@ public final class KeptShape implements Upkeep.Listener {
             }
             waiting.check();
         }
+    }
+
+    private void noteKeys(Question question, Statement.Run run) {
+        othersAreSmall = run.othersAreSmall();
+        Upkeep now = upkeep;
+        if (now == null) {
+            if (othersAreSmall) {
+                reach.noteKeys(question);
+            }
+        } else if (now.keys().areAll() && isForLargeKeys()) {
+            drop(MOSTLY_SMALL);
+        } else if (!now.keys().areAll() && !othersAreSmall) {
+            drop("the other keys need a shape too");
+        }
+    }
+
+    /** A shape that is stored has all keys, since one node builds it for all and it outlasts their restarts. */
+    private boolean isForLargeKeys() {
+        return othersAreSmall
+                && !query.shape().keys().isEmpty()
+                && !(isLong() && query.canBeStored())
+                && !account.isCommon();
     }
 
     private void noteReach(Question question) {
@@ -313,6 +343,8 @@ public final class KeptShape implements Upkeep.Listener {
                 && (query.awaitsIndex(snapshot) || account.meanNanos() < FAST_BY_INDEX_NANOS)) {
             reason = Recurring.INDEXED;
             account.startOver();
+        } else if (isForLargeKeys() && query.shape().content() instanceof Shape.Best) {
+            refused(MOSTLY_SMALL);
         } else if (isDue()) {
             startedNanos = now;
             node.admit(this, query.database()).ifPresentOrElse(this::refused, this::start);
@@ -330,7 +362,9 @@ public final class KeptShape implements Upkeep.Listener {
         boolean mayScan = account.justifies(rowsToBuild);
         account.started();
         checkedNanos = environment.nanoTime();
-        var started = new Upkeep(query, node, isLong(), reach, this);
+        workedNanos = checkedNanos;
+        var started =
+                new Upkeep(query, node, isLong(), reach, isForLargeKeys() ? reach.takeKeys() : HeldKeys.ALL, this);
         upkeep = started;
         node.start("shape-" + id, () -> keep(started, mayScan));
     }
@@ -339,7 +373,7 @@ public final class KeptShape implements Upkeep.Listener {
     ShapeBudget.Claim claim() {
         long now = environment.nanoTime();
         if (isRunning() && !isBuilding()) {
-            return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false);
+            return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false, account.isCommon());
         }
         LastLife last = lastLife;
         LastLife expected = last != null && now - last.endedNanos < IDLE_NANOS
@@ -349,7 +383,8 @@ public final class KeptShape implements Upkeep.Listener {
                 Math.max(bytes(), expected.bytes),
                 account.scanCores(now),
                 expected.upkeepCores,
-                now - startedNanos < START_OF_BUILD_NANOS);
+                now - startedNanos < START_OF_BUILD_NANOS,
+                account.isCommon());
     }
 
     private void keep(Upkeep started, boolean mayScan) {
@@ -380,6 +415,8 @@ public final class KeptShape implements Upkeep.Listener {
     @Override
     public void worked(long cpuNanos, boolean building) {
         long now = environment.nanoTime();
+        account.held(building ? 0 : bytes(), now - workedNanos);
+        workedNanos = now;
         // A crowd that waits has saved nothing yet, but is about to.
         if (!account.worked(cpuNanos, building, now) && !isCrowded() && !isMisjudged()) {
             drop("its upkeep cost more than it saved");
@@ -398,13 +435,15 @@ public final class KeptShape implements Upkeep.Listener {
         }
     }
 
+    /** It goes by the rows of all keys, which a scan for one tenant does not read. */
     private boolean isMisjudged() {
-        return node.mirror
-                .latest(query.database())
-                .filter(query::holdsAt)
-                .map(now -> query.rowsToBuild(now, reach.floor(), node.policy.builds()))
-                .filter(rows -> account.reconsider(rows * SCAN_NANOS_PER_ROW))
-                .isPresent();
+        return !isForLargeKeys()
+                && node.mirror
+                        .latest(query.database())
+                        .filter(query::holdsAt)
+                        .map(now -> query.rowsToBuild(now, reach.floor(), node.policy.builds()))
+                        .filter(rows -> account.reconsider(rows * SCAN_NANOS_PER_ROW))
+                        .isPresent();
     }
 
     @Override
@@ -425,7 +464,7 @@ public final class KeptShape implements Upkeep.Listener {
 
     /** One of its answers was also computed the plain way, in this time. */
     public void checked(boolean agreed, long nanos) {
-        account.timed(nanos);
+        account.checked(nanos);
         if (!agreed) {
             LOG.error("Shape {} gave another answer than a scan, and is no longer used: {}", id, query.sql());
             bar("it gave another answer than a scan");
@@ -487,7 +526,10 @@ public final class KeptShape implements Upkeep.Listener {
     /** Whether it is running, and keeps what the run needs. */
     boolean covers(Question question) {
         Upkeep now = upkeep;
-        return now != null && now.floor() <= question.from() && question.isAlignedTo(now.grain());
+        return now != null
+                && now.floor() <= question.from()
+                && question.isAlignedTo(now.grain())
+                && now.keys().cover(question);
     }
 
     long bytes() {

@@ -26,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -54,6 +55,7 @@ public final class MaintainedQueries implements AutoCloseable {
     final Environment environment;
     final Policy policy;
     final ShapeBudget budget;
+    final LongAdder queries = new LongAdder();
     /** A statement lasts for as long as a plan has it, or one of its shapes runs. */
     private final Cache<Meaning, Statement> statements =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
@@ -89,6 +91,11 @@ public final class MaintainedQueries implements AutoCloseable {
 
     public Policy policy() {
         return policy;
+    }
+
+    /** The node has one more query, whatever its route. */
+    public void noteQuery() {
+        queries.increment();
     }
 
     /**

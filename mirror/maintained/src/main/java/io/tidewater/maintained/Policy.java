@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param memoryBytes for all shapes together, as is {@code cores}
  * @param minRuns a query must have run so often, and for {@code minSpent} in all
  * @param buildPerRow it must also have run for this long for each row that building its shape would read
+ * @param commonGap a shape is common if at least one in so many of the node's queries is a run of it
  * @param credit how far a shape's upkeep may exceed what it saves before it is dropped
  * @param checkPause the least time between two answers that are also computed the plain way
  */
@@ -19,6 +20,7 @@ public record Policy(
         int minRuns,
         Duration minSpent,
         Duration buildPerRow,
+        int commonGap,
         Duration credit,
         Duration checkPause,
         Builds builds) {
@@ -49,6 +51,8 @@ public record Policy(
                 8,
                 Duration.ofMillis(50),
                 Duration.ofNanos(100),
+                // Its scans alone would then set the node's p99.
+                100,
                 Duration.ofSeconds(5),
                 // Scans that came more often would be taken for a habit, and every new file be prepared for them.
                 Duration.ofSeconds(15),

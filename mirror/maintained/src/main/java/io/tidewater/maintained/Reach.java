@@ -1,10 +1,13 @@
 package io.tidewater.maintained;
 
 import com.google.common.math.LongMath;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Timestamps;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 
-/** How far back the windows of a shape's recent runs have reached, and how finely they were cut. */
+/** How far back the windows of a shape's recent runs have reached, how finely they were cut, and which keys they had. */
 final class Reach {
     /** A round lasts for both of these, and rows are kept for the last round and the present one. */
     private static final int RUNS_PER_ROUND = 32;
@@ -13,6 +16,11 @@ final class Reach {
 
     private static final long[] GRAINS = {Timestamps.HOUR, Timestamps.MINUTE, 1};
 
+    /** Room for a few hundred. */
+    private static final int MAX_KEY_BYTES = 16 << 10;
+
+    private final Set<Object> keys = new HashSet<>();
+    private long keyBytes;
     private int grain;
     private long lastRound = Long.MAX_VALUE;
     private long lowest = Long.MAX_VALUE;
@@ -36,6 +44,23 @@ final class Reach {
         }
         lowest = Math.min(lowest, from);
         highest = Math.max(highest, from);
+    }
+
+    synchronized void noteKeys(Question question) {
+        for (Object key : question.keys()) {
+            keyBytes += keys.add(key) ? Footprint.OBJECT + Footprint.of(key) : 0;
+            if (keyBytes > MAX_KEY_BYTES) {
+                var _ = takeKeys();
+            }
+        }
+    }
+
+    /** Those that were noted since the last call, or the latest of them. */
+    synchronized HeldKeys takeKeys() {
+        var taken = new HeldKeys(Set.copyOf(keys));
+        keys.clear();
+        keyBytes = 0;
+        return taken;
     }
 
     /** Rows within one stretch of this length need not be told apart. */

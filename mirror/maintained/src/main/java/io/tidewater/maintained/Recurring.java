@@ -2,6 +2,7 @@ package io.tidewater.maintained;
 
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.shape.ShapeText;
 import io.tidewater.follow.Database;
@@ -36,7 +37,7 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
     }
 
     Keeper keeper(Allowance allowance) {
-        List<TableReader> readers = readers();
+        List<TableReader> readers = readers(allowance.keys());
         return switch (shape.content()) {
             case Shape.Totals totals -> new TotalsKeeper(shape, totals, readers, allowance);
             case Shape.Best best -> new BestKeeper(shape, best.order(), readers.getFirst(), allowance);
@@ -122,8 +123,13 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
     }
 
     private List<TableReader> readers() {
+        return readers(HeldKeys.ALL);
+    }
+
+    private List<TableReader> readers(HeldKeys keys) {
+        List<Expr> ofKeys = keys.conditions(shape.keys());
         return IntStream.range(0, read.size())
-                .mapToObj(i -> new TableReader(shape, shape.tables().get(i), read.get(i)))
+                .mapToObj(i -> new TableReader(shape, shape.tables().get(i), read.get(i), ofKeys))
                 .toList();
     }
 }

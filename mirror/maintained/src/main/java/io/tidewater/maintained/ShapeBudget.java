@@ -12,8 +12,17 @@ import java.util.Map;
  * processor time for them.
  */
 record ShapeBudget(long memoryBytes, double cores) {
-    /** Up to this share of the budget, upkeep may cost more than the scans that it replaces, since answers come sooner. */
-    private static final double SPARE_SHARE = 1 / 8.0;
+    /** Up to this share of the budget, a common shape may cost more than the scans that it replaces, since answers come sooner. */
+    private static final double SPARE_SHARE = 1 / 3.0;
+
+    /** Any other must be expected to save so many times its upkeep, which is only a guess. */
+    private static final int MARGIN = 2;
+
+    /** What following a table costs at least while that is written to. */
+    private static final double LEAST_UPKEEP_CORES = 0.005;
+
+    /** The heap that a shape takes is marked by each garbage collection, and makes those more frequent. */
+    private static final double CORES_PER_BYTE = 0.25 / (1 << 30);
 
     /** A shape displaces only those that save so many times less for each byte, so that two never take turns. */
     private static final int DISPLACING = 2;
@@ -24,8 +33,9 @@ record ShapeBudget(long memoryBytes, double cores) {
      * @param scanCores what its runs would take as scans
      * @param upkeepCores zero if that is not known yet
      * @param startsBuilding whether its build has begun so lately that its size may yet prove the estimate wrong
+     * @param isCommon see {@link Policy#commonGap}
      */
-    record Claim(long bytes, double scanCores, double upkeepCores, boolean startsBuilding) {
+    record Claim(long bytes, double scanCores, double upkeepCores, boolean startsBuilding, boolean isCommon) {
         double savedPerByte() {
             return Math.max(0, scanCores - upkeepCores) / (bytes + 1);
         }
@@ -36,6 +46,11 @@ record ShapeBudget(long memoryBytes, double cores) {
     record Admitted<T>(List<T> displaced) implements Decision<T> {}
 
     record Refused<T>(String reason) implements Decision<T> {}
+
+    /** What keeping so much heap costs. */
+    static double coresFor(long bytes) {
+        return bytes * CORES_PER_BYTE;
+    }
 
     /** Until a build has shown it, a shape is expected to take so much for each row that it reads. */
     long expectedBytes(long rows) {
@@ -53,7 +68,10 @@ record ShapeBudget(long memoryBytes, double cores) {
                 .filter(each -> each > 0)
                 .summaryStatistics();
         double upkeep = wanted.upkeepCores > 0 ? wanted.upkeepCores : upkeeps.getAverage();
-        if (upkeeps.getSum() + upkeep > cores * SPARE_SHARE && upkeep > wanted.scanCores) {
+        boolean pays = wanted.isCommon
+                ? upkeep <= wanted.scanCores || upkeeps.getSum() + upkeep <= cores * SPARE_SHARE
+                : MARGIN * Math.max(upkeep, LEAST_UPKEEP_CORES) + coresFor(wanted.bytes) <= wanted.scanCores;
+        if (!pays) {
             return new Refused<>("its upkeep would cost more than its scans do");
         }
         long missing = wanted.bytes + others.stream().mapToLong(Claim::bytes).sum() - memoryBytes;

@@ -31,14 +31,15 @@ public final class Statement {
     private static final int MAX_SHAPES = 32;
     private static final int MAX_PINNED_BYTES = 1 << 20;
 
-    /** A run whose window reaches below a shape's floor, or is cut more finely, goes to another shape, which must pay for itself. */
-    private static final int WINDOWS = 3;
+    /** A run that a shape does not {@linkplain KeptShape#covers cover} goes to another, which must pay for itself. */
+    private static final int SIBLINGS = 3;
 
-    private record Variant(Database database, List<Boolean> switched, List<@Nullable Object> pinned, int window) {}
+    private record Variant(Database database, List<Boolean> switched, List<@Nullable Object> pinned, int sibling) {}
 
     /**
      * One run of the query.
      *
+     * @param othersAreSmall whether the runs for most keys have so few rows that they ask no shape
      * @param moveOn throws to start it again at a newer position, or returns if it must stay at this one
      * @param inTurn does a little work in one of the few places that keep a crowd from taking all cores
      */
@@ -47,6 +48,7 @@ public final class Statement {
             Snapshot snapshot,
             Evaluator evaluator,
             RunningQuery query,
+            boolean othersAreSmall,
             Runnable moveOn,
             Function<Supplier<Optional<CompiledQuery.Result>>, Optional<CompiledQuery.Result>> inTurn) {}
 
@@ -164,8 +166,8 @@ public final class Statement {
         }
         KeptShape widest = null;
         Variant free = null;
-        for (int window = unpinned.window().isPresent() ? WINDOWS - 1 : 0; window >= 0; window--) {
-            var variant = new Variant(run.database, switched, pinned, window);
+        for (int sibling = SIBLINGS - 1; sibling >= 0; sibling--) {
+            var variant = new Variant(run.database, switched, pinned, sibling);
             KeptShape kept = shapes.get(variant);
             if (kept != null && kept.isBarred()) {
                 return kept;

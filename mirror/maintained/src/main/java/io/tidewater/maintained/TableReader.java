@@ -22,7 +22,8 @@ final class TableReader {
     private final Optional<Expr> windowValue;
     private final Filter own;
 
-    TableReader(Shape shape, Shape.Table table, TableSchema schema) {
+    /** @param ofKeys conditions that all joined rows meet which are to be kept */
+    TableReader(Shape shape, Shape.Table table, TableSchema schema, List<Expr> ofKeys) {
         this.table = table;
         this.schema = schema;
         columnIds = Stream.concat(
@@ -34,7 +35,9 @@ final class TableReader {
         windowValue = shape.window()
                 .map(Shape.Window::value)
                 .filter(_ -> table.outer().isEmpty());
-        own = filterOf(table.filter());
+        Stream<Expr> narrowing = ofKeys.stream()
+                .filter(condition -> table.outer().isEmpty() && ScanConditions.isExact(table.scan(), condition));
+        own = filterOf(Stream.concat(table.filter().stream(), narrowing).toList());
     }
 
     int keyWidth() {

@@ -121,7 +121,7 @@ final class TotalsKeeper implements Keeper {
         @Nullable Draft[] ofKeys = new Draft[counts.length];
         for (int id = 0; id < counts.length; id++) {
             Object key = added.keys().values().get(id);
-            if (key != null && counts[id] > 0) {
+            if (key != null && counts[id] > 0 && allowance.keys().include(key)) {
                 Draft draft = draft(key);
                 draft.entries.reserve(sumsRows ? 0 : counts[id]);
                 ofKeys[id] = draft;

@@ -57,6 +57,7 @@ final class Upkeep implements Allowance {
     private final Policy policy;
     private final Reach reach;
     private final long grain;
+    private final HeldKeys keys;
     private final Listener listener;
     private final boolean isLong;
     private final @Nullable Checkpoints checkpoints;
@@ -71,7 +72,8 @@ final class Upkeep implements Allowance {
     private long cpuNanos;
 
     /** @param isLong whether its build would read so many rows that it is to be stored */
-    Upkeep(Recurring query, MaintainedQueries node, boolean isLong, Reach reach, Listener listener) {
+    Upkeep(Recurring query, MaintainedQueries node, boolean isLong, Reach reach, HeldKeys keys, Listener listener) {
+        this.keys = keys;
         this.query = query;
         this.isLong = isLong;
         this.reach = reach;
@@ -82,7 +84,7 @@ final class Upkeep implements Allowance {
         policy = node.policy;
         lookedNanos = environment.nanoTime();
         floor = reach.floor();
-        checkpoints = isLong && query.canBeStored()
+        checkpoints = isLong && query.canBeStored() && keys.areAll()
                 ? new Checkpoints(node.store, mirror, environment, query, builds().checkpointPeriod())
                 : null;
     }
@@ -106,6 +108,11 @@ final class Upkeep implements Allowance {
     @Override
     public long grain() {
         return grain;
+    }
+
+    @Override
+    public HeldKeys keys() {
+        return keys;
     }
 
     long bytes() {

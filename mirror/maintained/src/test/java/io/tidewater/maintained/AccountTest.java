@@ -10,15 +10,19 @@ import org.junit.jupiter.api.Test;
 class AccountTest {
     private static final long MILLI = Duration.ofMillis(1).toNanos();
 
-    private final Account account = new Account(new Policy(
-            1 << 30,
-            4,
-            8,
-            Duration.ofMillis(50),
-            Duration.ofNanos(100),
-            Duration.ofSeconds(5),
-            Duration.ZERO,
-            Policy.Builds.USUAL));
+    private long queries;
+    private final Account account = new Account(
+            new Policy(
+                    1 << 30,
+                    4,
+                    8,
+                    Duration.ofMillis(50),
+                    Duration.ofNanos(100),
+                    100,
+                    Duration.ofSeconds(5),
+                    Duration.ZERO,
+                    Policy.Builds.USUAL),
+            () -> queries);
     private long now;
 
     AccountTest() {
@@ -49,6 +53,51 @@ class AccountTest {
 
         scan(10, 30 * MILLI);
         assertThat(account.justifies(0)).isTrue();
+    }
+
+    @Test
+    void aCommonShapeComesBackOnceItsScansHaveCostAboutWhatItLost() {
+        scan(20, 20 * MILLI);
+        assertThat(account.worked(6000 * MILLI, false, now)).isFalse();
+        account.dropped();
+
+        scan(300, 20 * MILLI);
+        assertThat(account.justifies(0)).isFalse();
+        scan(100, 20 * MILLI);
+        assertThat(account.justifies(0)).isTrue();
+
+        queries += 10_000;
+        assertThat(account.justifies(0)).as("once it is rare").isFalse();
+    }
+
+    @Test
+    void onlyACommonShapeMayCostMoreThanItSaves() {
+        scan(20, 20 * MILLI);
+        assertThat(paysForAMinute()).isTrue();
+
+        queries += 10_000;
+
+        assertThat(paysForAMinute()).isFalse();
+    }
+
+    @Test
+    void aRareShapePaysForItsMemoryToo() {
+        scan(20, 40 * MILLI);
+        queries += 10_000;
+        assertThat(paysForAMinute()).isTrue();
+
+        account.held(1 << 30, 10_000 * MILLI);
+
+        assertThat(account.worked(0, false, now)).isFalse();
+    }
+
+    @Test
+    void aSlowCheckDoesNotRaiseWhatARareShapeSaves() {
+        queries += 10_000;
+
+        account.checked(100 * MILLI);
+
+        assertThat(account.figures().plainNanos()).isEqualTo(MILLI);
     }
 
     private void scan(int runs, long nanos) {

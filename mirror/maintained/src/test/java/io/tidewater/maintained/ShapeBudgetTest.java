@@ -45,7 +45,8 @@ class ShapeBudgetTest {
 
     @Test
     void onceUpkeepAddsUpAShapeMustSaveMoreThanItIsExpectedToCost() {
-        Map<String, Claim> running = Map.of("a", kept(1, 1, 0.3), "b", kept(1, 1, 0.3));
+        Map<String, Claim> running =
+                Map.of("a", kept(1, 1, 0.3), "b", kept(1, 1, 0.3), "c", kept(1, 1, 0.3), "d", kept(1, 1, 0.3));
 
         assertThat(budget.decide(wanted(1, 0.2), running))
                 .isEqualTo(new Refused<>("its upkeep would cost more than its scans do"));
@@ -53,8 +54,25 @@ class ShapeBudgetTest {
     }
 
     @Test
+    void theFewPanelsOfOneDashboardMayAllCostMoreThanTheirScans() {
+        Map<String, Claim> running = Map.of("a", kept(1, 0.1, 0.25), "b", kept(1, 0.1, 0.1), "c", kept(1, 0.1, 0.1));
+
+        assertThat(budget.decide(new Claim(1, 0.4, 0.45, true, true), running)).isInstanceOf(Admitted.class);
+    }
+
+    @Test
+    void aRareShapeMustSaveMoreThanItsUpkeepAndMemoryEvenAsTheOnlyOne() {
+        var roomy = new ShapeBudget(1L << 32, 4);
+
+        assertThat(roomy.decide(new Claim(1, 0.004, 0, true, false), Map.of())).isInstanceOf(Refused.class);
+        assertThat(roomy.decide(new Claim(1, 0.1, 0, true, false), Map.of())).isInstanceOf(Admitted.class);
+        assertThat(roomy.decide(new Claim(1 << 30, 0.1, 0, true, false), Map.of()))
+                .isInstanceOf(Refused.class);
+    }
+
+    @Test
     void fewBuildsStartTogether() {
-        var starting = new Claim(1, 1, 0, true);
+        var starting = new Claim(1, 1, 0, true, true);
 
         assertThat(budget.decide(wanted(1, 1), Map.of("a", starting))).isInstanceOf(Admitted.class);
         assertThat(budget.decide(wanted(1, 1), Map.of("a", starting, "b", starting)))
@@ -62,10 +80,10 @@ class ShapeBudgetTest {
     }
 
     private static Claim wanted(long bytes, double scanCores) {
-        return new Claim(bytes, scanCores, 0, true);
+        return new Claim(bytes, scanCores, 0, true, true);
     }
 
     private static Claim kept(long bytes, double scanCores, double upkeepCores) {
-        return new Claim(bytes, scanCores, upkeepCores, false);
+        return new Claim(bytes, scanCores, upkeepCores, false, true);
     }
 }

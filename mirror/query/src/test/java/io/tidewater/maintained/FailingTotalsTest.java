@@ -46,6 +46,7 @@ class FailingTotalsTest {
                 Integer.MAX_VALUE,
                 Duration.ZERO,
                 Duration.ZERO,
+                0,
                 Duration.ZERO,
                 Duration.ZERO,
                 Policy.Builds.USUAL);

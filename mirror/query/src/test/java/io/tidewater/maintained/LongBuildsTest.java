@@ -268,6 +268,14 @@ class LongBuildsTest {
 
     private static Policy policy(long memoryBytes, Duration buildPerRow) {
         return new Policy(
-                memoryBytes, 1000, 1, Duration.ZERO, buildPerRow, Duration.ofDays(1), Duration.ZERO, PIECEMEAL);
+                memoryBytes,
+                1000,
+                1,
+                Duration.ZERO,
+                buildPerRow,
+                Integer.MAX_VALUE,
+                Duration.ofDays(1),
+                Duration.ZERO,
+                PIECEMEAL);
     }
 }

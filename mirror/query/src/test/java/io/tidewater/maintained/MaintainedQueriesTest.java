@@ -278,6 +278,7 @@ class MaintainedQueriesTest {
                         1,
                         Duration.ofHours(1),
                         Duration.ZERO,
+                        EAGER.commonGap(),
                         EAGER.credit(),
                         Duration.ZERO,
                         EAGER.builds()));
@@ -410,7 +411,16 @@ class MaintainedQueriesTest {
     }
 
     private static Policy policy(long memoryBytes, double cores, Duration credit) {
-        return new Policy(memoryBytes, cores, 1, Duration.ZERO, Duration.ZERO, credit, Duration.ZERO, EAGER.builds());
+        return new Policy(
+                memoryBytes,
+                cores,
+                1,
+                Duration.ZERO,
+                Duration.ZERO,
+                EAGER.commonGap(),
+                credit,
+                Duration.ZERO,
+                EAGER.builds());
     }
 
     private void runUntilHit(String sql) {

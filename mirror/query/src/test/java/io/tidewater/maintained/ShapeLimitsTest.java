@@ -49,6 +49,7 @@ class ShapeLimitsTest {
                 minRuns,
                 Duration.ZERO,
                 Duration.ZERO,
+                EAGER.commonGap(),
                 EAGER.credit(),
                 Duration.ofDays(1),
                 EAGER.builds());

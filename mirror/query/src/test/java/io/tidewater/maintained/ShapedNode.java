@@ -42,7 +42,16 @@ final class ShapedNode implements AutoCloseable {
     private final PgServer server;
 
     static Policy eager(Policy.Builds builds) {
-        return new Policy(1L << 30, 1000, 1, Duration.ZERO, Duration.ZERO, Duration.ofDays(1), Duration.ZERO, builds);
+        return new Policy(
+                1L << 30,
+                1000,
+                1,
+                Duration.ZERO,
+                Duration.ZERO,
+                Integer.MAX_VALUE,
+                Duration.ofDays(1),
+                Duration.ZERO,
+                builds);
     }
 
     ShapedNode(Path dir, Mirror mirror, ObjectStore checkpoints, Policy policy, Environment clock) {

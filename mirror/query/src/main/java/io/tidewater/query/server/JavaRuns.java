@@ -88,7 +88,7 @@ final class JavaRuns {
                 handedOver.increment();
             } else {
                 answered.increment();
-                found[0] = running.hasProvedLarge() ? Size.MIDDLING : expected;
+                found[0] = expected == Size.SMALL && running.hasProvedLarge() ? Size.SLOW : expected;
             }
             return answer;
         });

@@ -83,6 +83,10 @@ final class MaintainedAnswers {
         }
     }
 
+    void noteQuery() {
+        shapes.noteQuery();
+    }
+
     /** Empty if neither the query nor any part of it has a shape. */
     Optional<Form> formOf(BoundQuery query) {
         return Optional.of(query)
@@ -217,6 +221,7 @@ final class MaintainedAnswers {
                 query.scope().snapshot(),
                 Evaluator.of(query.execution()),
                 query.running(),
+                query.plan().sizes().areMostKeysSmall(),
                 query.scope()::moveOn,
                 work -> engine.lookUp(query.running(), work));
     }

@@ -48,7 +48,7 @@ final class Router {
 
     private Route route(BoundQuery query) {
         return JavaRuns.compiled(query)
-                .filter(_ -> query.plan().sizes().isLikelySmall(query.sizeKey()))
+                .filter(_ -> query.plan().sizes().triesAsSmall(query.sizeKey()))
                 .<Route>map(Route.Small::new)
                 .orElseGet(() -> routeOfManyRows(query));
     }
@@ -68,6 +68,7 @@ final class Router {
     }
 
     Answer answer(BoundQuery query) {
+        maintained.noteQuery();
         BoundQuery settled = FeedBounds.settle(query, this::answerByScans);
         return answer(settled, route(settled));
     }

@@ -17,6 +17,8 @@ final class RunSizes {
     enum Size {
         /** A shape could save little. */
         SMALL,
+        /** Its few rows took long. Once, that may be down to cold code or caches. */
+        SLOW,
         MIDDLING,
         /** Java has handed it over. */
         LARGE
@@ -27,12 +29,23 @@ final class RunSizes {
     private static final int RUNS_BETWEEN_TRIES = 64;
 
     private static final int RECENT_RUNS = 16;
+    private static final int ALL_RECENT = (1 << RECENT_RUNS) - 1;
+
+    /** Where new keys have not been small, one is tried now and then. The gap doubles from the first of these to the second. */
+    private static final int FIRST_GAP = 8;
+
+    private static final int LONGEST_GAP = 1024;
 
     private record Known(Size size, AtomicInteger untried) {}
 
     private final Map<Integer, Known> notSmall = new ConcurrentHashMap<>();
-    /** A bit for each of the last runs, which is set unless it was small. Updates may be lost. */
+    /** A bit for each of the last runs of new keys, which is set unless it was small. Updates may be lost. */
     private volatile int recent;
+    /** The bits that stand for a run. */
+    private volatile int noted;
+
+    private final AtomicInteger skipped = new AtomicInteger();
+    private volatile int gap = FIRST_GAP;
 
     /** Alike for the runs of one tenant whose time windows are of about the same length. */
     static int keyOf(Binding binding, long nowMicros) {
@@ -66,9 +79,43 @@ final class RunSizes {
         return bound != null && bound.value() instanceof Value.OfLong(long value) ? value : ifOpen;
     }
 
-    /** A key that is not known is taken to be as most recent runs were. */
+    /** A new key is taken to be as most recent ones were. */
     boolean isLikelySmall(int key) {
-        return !notSmall.containsKey(key) && Integer.bitCount(recent) <= RECENT_RUNS / 2;
+        return isNew(key) && isMostlySmall(recent);
+    }
+
+    /**
+     * Also true of a few runs that are not likely small, and then for as long as they prove so. Otherwise a shape that was built
+     * while the node was cold would keep all runs for good.
+     */
+    boolean triesAsSmall(int key) {
+        if (!isNew(key)) {
+            return false;
+        } else if (isMostlySmall(recent) || (recent & 1) == 0) {
+            return true;
+        }
+        int due = gap;
+        if (skipped.incrementAndGet() < due) {
+            return false;
+        }
+        skipped.set(0);
+        gap = Math.min(2 * due, LONGEST_GAP);
+        return true;
+    }
+
+    /** Whether enough runs have shown it. */
+    boolean areMostKeysSmall() {
+        return noted == ALL_RECENT && isMostlySmall(recent);
+    }
+
+    /** Small keys are not remembered, and so stay new. */
+    private boolean isNew(int key) {
+        Known known = notSmall.get(key);
+        return known == null || known.size == Size.SLOW;
+    }
+
+    private static boolean isMostlySmall(int runs) {
+        return Integer.bitCount(runs) <= RECENT_RUNS / 2;
     }
 
     boolean isLarge(int key) {
@@ -84,10 +131,8 @@ final class RunSizes {
     }
 
     void note(int key, Size size) {
-        int before = recent;
-        int after = ((before << 1) | (size == Size.SMALL ? 0 : 1)) & ((1 << RECENT_RUNS) - 1);
-        if (after != before) {
-            recent = after;
+        if (isNew(key)) {
+            noteNewKey(size == Size.SMALL);
         }
         if (size == Size.SMALL) {
             notSmall.remove(key);
@@ -96,6 +141,23 @@ final class RunSizes {
         if (notSmall.size() >= MAX_KEYS) {
             notSmall.clear();
         }
-        notSmall.put(key, new Known(size, new AtomicInteger()));
+        Size proved = size == Size.SLOW && notSmall.containsKey(key) ? Size.MIDDLING : size;
+        notSmall.put(key, new Known(proved, new AtomicInteger()));
+    }
+
+    /** Once most have not been small, it takes half as many small ones in a row to turn that around. */
+    private void noteNewKey(boolean small) {
+        int before = recent;
+        int after = ((before << 1) | (small ? 0 : 1)) & ALL_RECENT;
+        if (after != before) {
+            recent = small || isMostlySmall(after) ? after : ALL_RECENT;
+            if (isMostlySmall(after)) {
+                gap = FIRST_GAP;
+            }
+        }
+        int runs = noted;
+        if (runs != ALL_RECENT) {
+            noted = (runs << 1) | 1;
+        }
     }
 }
