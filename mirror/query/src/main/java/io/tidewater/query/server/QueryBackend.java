@@ -84,7 +84,7 @@ public final class QueryBackend implements Backend {
                 throw new PgException(
                                 SqlState.INVALID_CATALOG_NAME, "database \"" + client.database() + "\" does not exist")
                         .withHint(
-                                "Connect to live, to applied, or by the name of the PostgreSQL database that is mirrored.");
+                                "Connect to live or applied, or by the name of the PostgreSQL database that is mirrored.");
         };
         return new QuerySession(shared, client, database);
     }

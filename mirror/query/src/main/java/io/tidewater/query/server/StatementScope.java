@@ -197,6 +197,7 @@ final class StatementScope {
 
             case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
             case "#user_types" -> catalog().typeDirectory();
+            case "#partition_keys" -> catalog().partitionKeys();
             case "#user_functions" -> catalog().functionDirectory();
             case "#relation_id" ->
                 catalog().relationId(arguments.getFirst(), arguments.getLast()).orElse(null);

@@ -215,6 +215,11 @@ public final class CatalogRows {
         return new PolicyRows(forDump ? List.of() : tables, rights, sourceOids(), users);
     }
 
+    /** See {@link PartitionRows#keyDirectory}. */
+    public String partitionKeys() {
+        return partitions.get().keyDirectory();
+    }
+
     /** See {@link FunctionRows#directory}. */
     public String functionDirectory() {
         return functions.get().directory();
@@ -227,7 +232,7 @@ public final class CatalogRows {
             case "pg_type" -> types.get().addTypes(functions.get()::idOfSupport, out);
             case "pg_inherits" -> partitions.get().addInherits(out);
             case "pg_partitioned_table" -> partitions.get().addPartitionedTables(out);
-            case "tidewater_partition_keys" -> partitions.get().addKeys(out);
+
             case "tidewater_partitions" -> partitions.get().addAncestors(out);
             case "pg_proc" -> functions.get().addFunctions(out);
             case "pg_language" -> functions.get().addLanguages(out);

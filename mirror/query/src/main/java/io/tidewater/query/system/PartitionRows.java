@@ -1,6 +1,8 @@
 package io.tidewater.query.system;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import io.tidewater.base.Json;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +31,9 @@ record PartitionRows(List<MirroredPartition> partitions) {
                 .with("partattrs", key.numbers()));
     }
 
-    void addKeys(SystemRows out) {
-        keys().forEach((oid, key) ->
-                out.add().with("oid", oid).with("definition", key.strategy() + " " + ForeignKeyRows.list(key.names())));
+    /** A JSON object that maps the id of each partitioned table to its key as it prints. */
+    String keyDirectory() {
+        return Json.text(Maps.transformValues(keys(), key -> key.strategy() + " " + ForeignKeyRows.list(key.names())));
     }
 
     void addAncestors(SystemRows out) {

@@ -762,16 +762,9 @@ CREATE FUNCTION pg_partition_ancestors(regclass) RETURNS regclass RETURN unnest(
   )
 );
 
-CREATE TABLE pg_catalog.tidewater_partition_keys (oid oid, definition text);
+CREATE FUNCTION "#partition_keys" () RETURNS json LANGUAGE internal;
 
-CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN (
-  SELECT
-    (array_agg(definition)) [1]
-  FROM
-    pg_catalog.tidewater_partition_keys
-  WHERE
-    oid = $1
-);
+CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN "#partition_keys" () ->> $1::text;
 
 -- Sequences, triggers and the like are not mirrored.
 CREATE FUNCTION shobj_description(oid, name) RETURNS text RETURN NULL;
