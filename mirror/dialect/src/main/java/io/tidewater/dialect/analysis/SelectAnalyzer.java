@@ -247,6 +247,7 @@ final class SelectAnalyzer {
     /** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */
     private Optional<Integer> groupedOutput(Node node) {
         boolean isInput = node instanceof Node.Name name
+                && name.parts().size() == 1
                 && (analysis.excluded.has(name.parts().getFirst())
                         || FromNamespace.find(
                                         from.names().columns(), name.parts().getFirst())

@@ -122,3 +122,6 @@ WITH v AS (SELECT * FROM ones), w AS (SELECT * FROM v) SELECT x.id, y.id, z.id F
 -- An outer array as a key of a subquery's join, and the text that it is passed in as
 SELECT x.id, y.* FROM (VALUES (1, 7, ARRAY[1, 2]), (2, 2, NULL)) x(id, a, arr) LEFT JOIN LATERAL (SELECT x.a, s.* FROM (WITH w AS (TABLE twos) SELECT q.a, p.b, q.arr FROM w p LEFT JOIN w q ON p.id = q.b) s WHERE s.arr >= x.arr) y ON true
 SELECT (SELECT x.t FROM solo p, solo q LIMIT 1), (SELECT x.b FROM solo p, solo q LIMIT 1) FROM (SELECT ARRAY['', ' a ', 'NULL', 'null', NULL, '''', '"', '\', '\\', '\''', 'a\b', '''a''', '"a"', 'a,b', '[', ']', '{}', '()', 'é', E'\n', E'a\t', E'\ta'] AS t, ARRAY['\x00275c2c'::bytea, '', NULL] AS b FROM solo) x
+
+-- A table that is named as two columns are
+SELECT b.a, count(*) FROM ones a JOIN twos b USING (id) GROUP BY b.a
