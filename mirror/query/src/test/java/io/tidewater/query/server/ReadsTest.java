@@ -171,7 +171,7 @@ class ReadsTest {
     }
 
     @Test
-    void javaReusesItsAnswerOfManyRows() throws SQLException {
+    void javaReusesItsAnswerOfManyRowsOnlyAtItsOwnPosition() throws SQLException {
         server.commitNumbers(100_000);
         String sum = "SELECT sum(n) FROM (SELECT DISTINCT n % 10 AS n FROM numbers UNION ALL SELECT 1) s";
 
@@ -179,6 +179,14 @@ class ReadsTest {
         assertThat(rows(live, sum)).containsExactly("46");
 
         assertThat(server.metrics.counter("java_answers").count()).isEqualTo(1);
+        String greatest = "SELECT max(n) FROM (SELECT DISTINCT n FROM numbers UNION ALL SELECT 1) s";
+        assertThat(rows(live, greatest)).containsExactly("100000");
+
+        server.commitNumbers(100_001);
+
+        assertThat(rows(live, greatest)).containsExactly("100001");
+        String dice = "SELECT sum(random()) FROM numbers";
+        assertThat(rows(live, dice)).isNotEqualTo(rows(live, dice));
         assertThat(server.metrics.counter("duckdb_runs").count()).isZero();
     }
 
