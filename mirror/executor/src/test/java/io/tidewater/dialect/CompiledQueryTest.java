@@ -3,10 +3,13 @@ package io.tidewater.dialect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.MemoryAccount;
+import io.tidewater.base.Work;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.scan.Scan;
+import io.tidewater.testkit.SmallBudget;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CompiledQueryTest {
     private static final long MAX_ROWS = 100_000;
     private static final String TABLE = "WITH RECURSIVE t AS (SELECT n, n % 3 AS k FROM generate_series(1, 30000) n) ";
+    private static final String LONG_TEXT = "repeat(CASE WHEN k = 0 THEN 'a' ELSE 'b' END, 100000)";
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -42,6 +46,44 @@ class CompiledQueryTest {
             """)
     void aStepCostsNoMoreThanItsRows(long expected, String query) {
         assertThat(value(TABLE + query, () -> {})).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            10000 | WHERE n = ANY (ARRAY(SELECT n FROM t WHERE k = 0))
+            20000 | WHERE n <> ALL (ARRAY(SELECT n FROM t WHERE k = 0))
+            10000 | WHERE n::bigint = ANY (ARRAY(SELECT n FROM t WHERE k = 0))
+            10000 | WHERE n::text = ANY (ARRAY(SELECT n FROM t WHERE k = 0)::text[])
+            29997 | JOIN (SELECT k, array_agg(n) AS ns FROM t GROUP BY k) s USING (k) WHERE n + 3 = ANY (ns)
+            1     | JOIN (SELECT k, array_agg(nullif(n, 1)) AS ns FROM t GROUP BY k) s USING (k) WHERE (n + 3 = ANY (ns)) IS NULL
+            10000 | LEFT JOIN (SELECT k, array_agg(n) AS ns FROM t WHERE k > 0 GROUP BY k) s USING (k) WHERE (n = ANY (ns)) IS NULL
+            10000 | JOIN (SELECT k, array_agg(n) AS ns FROM t GROUP BY k) s USING (k) WHERE 7 = ANY (ns) OR n < 0
+            """)
+    void anArrayThatRowsShareIsReadOnce(long expected, String rest) {
+        // Each pass over such an array is long enough for the work to check whether it is still wanted.
+        var passes = new AtomicInteger();
+        Runnable check = () -> assertThat(passes.incrementAndGet()).isLessThan(5000);
+
+        Object count = Work.run(check, () -> value(TABLE + "SELECT count(*) FROM t " + rest, () -> {}));
+
+        assertThat(count).isEqualTo(expected);
+    }
+
+    @Test
+    void aLongKeyThatRowsShareIsNotCopiedForEach() {
+        String query = "SELECT count(*) FROM t WHERE %s IN (SELECT %<s FROM t WHERE n = 3)".formatted(LONG_TEXT);
+
+        assertThat(value(TABLE + query, () -> {})).isEqualTo(10_000L);
+    }
+
+    @Test
+    void copiesOfALongTextAreChargedBeforeTheyAreMade() {
+        String query = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY %s) FROM t GROUP BY n".formatted(LONG_TEXT);
+
+        try (var _ = new SmallBudget(64 << 20)) {
+            assertThatThrownBy(() -> Work.run(() -> {}, () -> value(TABLE + query, () -> {})))
+                    .isInstanceOf(MemoryAccount.Exhausted.class);
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.tidewater.executor.expression;
 
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Rows;
@@ -11,8 +12,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An array with the body in place of each element. The body sees a row for each element of many arrays at once. */
-record EachElement(Computation array, SqlType elementType, Computation body) implements Computation {
+/**
+ * An array with the body in place of each element. The body sees a row for each element of many arrays at once.
+ *
+ * @param byElementAlone whether nothing else decides the body's value, so that an array which rows share is changed once
+ */
+record EachElement(Computation array, SqlType elementType, Computation body, boolean byElementAlone)
+        implements Computation {
     static final Computation ELEMENT = (rows, _) -> ((ElementRows) rows).elements;
 
     private static final int ELEMENTS_AT_A_TIME = 1 << 13;
@@ -37,7 +43,15 @@ record EachElement(Computation array, SqlType elementType, Computation body) imp
     @Override
     public Vector compute(Rows rows, Evaluation run) {
         Vector given = array.compute(rows, run);
-        Vector arrays = given.size() == rows.size() ? given : given.repeat(0, rows.size());
+        if (!byElementAlone) {
+            return changed(given.size() == rows.size() ? given : given.repeat(0, rows.size()), rows, run);
+        }
+        Groups copies = Groups.ofCopies(given);
+        return changed(given.take(copies.firstRows()), rows.keep(copies.firstRows()), run)
+                .take(copies.ofRows());
+    }
+
+    private Vector changed(Vector arrays, Rows rows, Evaluation run) {
         var results = Appender.of(Representation.BOXED, rows.size());
         while (results.size() < rows.size()) {
             addSome(arrays, rows, run, results);

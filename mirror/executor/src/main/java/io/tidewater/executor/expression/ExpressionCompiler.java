@@ -105,7 +105,11 @@ public final class ExpressionCompiler {
                 }
                 case Expr.Element _ -> EachElement.ELEMENT;
                 case Expr.Each(Expr array, Expr body) ->
-                    new EachElement(of(array), array.type().element(), of(body));
+                    new EachElement(
+                            of(array),
+                            array.type().element(),
+                            of(body),
+                            body.isRepeatable() && !body.contains(Slot.class::isInstance));
                 case Call call -> call(call);
                 default -> throw new NotCompilable(part.getClass().getSimpleName());
             };

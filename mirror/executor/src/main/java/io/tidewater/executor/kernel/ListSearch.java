@@ -2,6 +2,8 @@ package io.tidewater.executor.kernel;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.executor.key.Groups;
+import io.tidewater.executor.key.Partners;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
@@ -102,11 +104,20 @@ public final class ListSearch {
         if (arrays.size() == 1) {
             return inArray(values, arrays.get(0), type);
         }
+        Groups copies = Groups.ofCopies(arrays);
+        Partners rowsOfArrays = Partners.inGroups(Selections.all(copies.count()), copies.ofRows(), copies.count());
         var truths = Appender.of(SqlType.BOOL, in.size());
-        for (int row = 0; row < in.size(); row++) {
-            truths.add(inArray(values.repeat(row & Operands.mask(values), 1), arrays.get(row), type), 0);
+        int[] places = new int[in.size()];
+        for (int array = 0; array < copies.count(); array++) {
+            int[] rows = new int[rowsOfArrays.count(array)];
+            for (int i = 0; i < rows.length; i++) {
+                int row = rowsOfArrays.partner(array, i);
+                places[row] = truths.size() + i;
+                rows[i] = row & Operands.mask(values);
+            }
+            truths.addAll(inArray(values.take(rows), arrays.get(copies.firstRows()[array]), type));
         }
-        return truths.vector();
+        return truths.vector().take(places);
     }
 
     private static Vector inArray(Vector values, @Nullable Object array, SqlType type) {

@@ -3,7 +3,10 @@ package io.tidewater.executor.key;
 import io.tidewater.base.Work;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows whose keys are not distinct. The groups are numbered in the order of their first rows.
@@ -39,6 +42,14 @@ public record Groups(int[] ofRows, int[] firstRows) {
             groups[row] = numbers[code] - 1;
         }
         return new Groups(groups, Selections.first(firstRows, count));
+    }
+
+    /** The rows that hold the very same object, as those do to which a join or a subquery has given one array. */
+    public static Groups ofCopies(Vector boxed) {
+        var codes = new IdentityHashMap<@Nullable Object, Integer>();
+        int[] ofRows = new int[boxed.size()];
+        Arrays.setAll(ofRows, row -> codes.computeIfAbsent(boxed.get(row), _ -> codes.size()));
+        return ofCodes(ofRows, codes.size());
     }
 
     public int count() {

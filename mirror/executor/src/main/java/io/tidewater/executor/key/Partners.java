@@ -1,6 +1,5 @@
 package io.tidewater.executor.key;
 
-import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
@@ -49,10 +48,7 @@ public final class Partners {
         int total = size + probing.getFirst().size();
         List<Vector> both = new ArrayList<>(others.size());
         for (int i = 0; i < others.size(); i++) {
-            var key = Appender.of(others.get(i).representation(), total);
-            key.addAll(others.get(i));
-            key.addAll(probing.get(i));
-            both.add(key.vector());
+            both.add(Vector.concat(others.get(i).representation(), List.of(others.get(i), probing.get(i))));
         }
         Groups groups = Groups.of(both, total);
         return inGroups(

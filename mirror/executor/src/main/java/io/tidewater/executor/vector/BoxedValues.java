@@ -3,10 +3,15 @@ package io.tidewater.executor.vector;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.ValueOrder;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An object for each row: intervals, arrays, records, and numerics that do not all fit a long. */
 public final class BoxedValues extends Vector {
+    private static final long LARGE_BYTES = 1 << 10;
+
     private final @Nullable Object[] values;
 
     BoxedValues(Representation representation, int size, @Nullable Object[] values, long @Nullable [] nulls) {
@@ -47,8 +52,20 @@ public final class BoxedValues extends Vector {
         return ValueOrder.compare(get(row), other.get(otherRow));
     }
 
+    /** A large value counts once, however many rows share it. */
     @Override
     public long retainedBytes() {
-        return Footprint.of(Arrays.asList(values).subList(0, size));
+        Set<@Nullable Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
+        long total = Footprint.OBJECT + (long) Integer.BYTES * size;
+        for (int row = 0; row < size; row++) {
+            if (counted.isEmpty() || !counted.contains(values[row])) {
+                long bytes = Footprint.of(values[row]);
+                total += bytes;
+                if (bytes >= LARGE_BYTES) {
+                    counted.add(values[row]);
+                }
+            }
+        }
+        return total;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.executor.vector;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -26,7 +27,10 @@ public final class ByteAppender extends Appender {
             if (length > MAX_BYTES - written) {
                 throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a column of intermediate rows exceeds 1 GB");
             }
-            data = Arrays.copyOf(data, Math.min(MAX_BYTES, grown(data.length, written + length)));
+            int capacity = Math.min(MAX_BYTES, grown(data.length, written + length));
+            // Copies of a shared text can outgrow the heap before whoever keeps them comes to charge.
+            Work.runBriefly(() -> Work.charge(capacity));
+            data = Arrays.copyOf(data, capacity);
         }
         System.arraycopy(source, from, data, written, length);
         written += length;

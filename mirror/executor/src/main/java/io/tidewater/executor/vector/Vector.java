@@ -41,6 +41,10 @@ public abstract sealed class Vector permits LongValues, ByteValues, BoxedValues 
     public abstract Vector repeat(int row, int times);
 
     public static Vector concat(SqlType type, List<Vector> parts) {
+        return concat(Representation.of(type), parts);
+    }
+
+    public static Vector concat(Representation representation, List<Vector> parts) {
         if (parts.size() == 1) {
             return parts.getFirst();
         }
@@ -51,7 +55,7 @@ public abstract sealed class Vector permits LongValues, ByteValues, BoxedValues 
         if (size > 0 && parts.getFirst() instanceof ByteValues) {
             return ByteValues.join(parts, size);
         }
-        var appender = Appender.of(type, size);
+        var appender = Appender.of(representation, size);
         parts.forEach(appender::addAll);
         return appender.vector();
     }
