@@ -57,3 +57,26 @@ A short `IN` of integers fell from 14 ns to 3.9 when its loop lost the early exi
 - Grouping or sorting by a plain `numeric` still makes a text key for each value. Comparisons do not.
 - The narrow decimals and the ASCII path of `lower` moved to `duckdb/Detours`. Three other forms that are made for DuckDB are still in the plan: the guards in `COALESCE`, `ExactQuotients`, and the second `CASE` that
   gives a numeric's scale. A repeated part is computed twice. Shapes and aggregates take the last two apart, so they cannot simply move.
+
+## An independent try
+
+A tester (a model) compared the whole executor with PostgreSQL 15 on a cluster, with generators of its own. The tables had 24 to 90,000 rows, some of them pending, under `en_US.UTF-8` and ICU.
+Their columns were dictionaries, all null, all equal, numerics at the edge of a long, NaN, infinities, enums, and times around changes of the clock.
+
+| what | how much | result |
+|---|---|---|
+| Expressions, joins, subqueries, grouping sets, windows and recursion | 42,000 queries, and 11,000 after the fixes | The faults below, and then none |
+| The same statement with other literals | About 100 forms, 31,000 runs | Each difference was the same without sharing |
+| Errors from hidden rows | 1,482 queries under three policies | None |
+| `scripts/fuzz`, fresh seeds | 52,000 queries in each executor | None differed |
+| Queries that explode, with time-outs and cancellation; cursors and `COPY` | 35, and a few | The long key below. The worst time-out came 2 s late. |
+
+| fault | what was done |
+|---|---|
+| A dictionary of nulls was taken for a value. That also broke sorting an enum with nulls, and `strpos`. | It had just been found by the authors, whose fix covers these. |
+| `x = ANY (ARRAY(SELECT …))` built its list anew for each row: over 2 s for 17,000 rows. | Rows that hold the very same array are searched together, and it is cast and charged once. Now 0.1 s or less. |
+| A join copied a long dictionary text for each row, up to 1 GB that nothing charged. | Keys keep their dictionaries, and a growing column of bytes asks the budget first. |
+| `GROUP BY b.a` failed if two columns were named `b`. | Only a bare name is looked up as a column. |
+
+**Left.** `&&`, `@>`, `> ALL`, subscripts and JSON operators still go through a large shared value for each row. `&&` against 300 elements took 1.1 s for 17,000 rows, and DuckDB 0.1 s.
+Nested `nullif` and `greatest` repeat their arguments at each level: 15 levels took 3 to 6 s. The pattern `{1,2}`, which PostgreSQL refuses, is accepted. All times are from a busy machine.

@@ -19,3 +19,8 @@ PostgreSQL never computes that subquery for an empty table, and a value that is 
 
 **Left out,** 19 forms. PostgreSQL reads the whole table for most: `NOT IN`, `IN` under `OR`, `EXCEPT`, `INTERSECT`, full joins, a filter on a correlated scalar, a `WITH` query that is read twice.
 These it answers by index, and we do not: `IN` over a `UNION`, `key = (SELECT …)` where only a unique constraint proves that there is one row, `BETWEEN 5 AND 5`, a join on a cast or on an `OR`, and a correlation inside a subquery's `ON`.
+
+## An independent try
+
+A tester (a model) generated 19,000 queries that nest these forms in outer joins, grouping sets, set operations, windows and shared `WITH` queries, on twelve kinds of column.
+No answer differed from PostgreSQL 15's. About 630 were refused, most for a cast to an enum in a query that reads no table of that type.
