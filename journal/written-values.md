@@ -23,4 +23,4 @@ These it answers by index, and we do not: `IN` over a `UNION`, `key = (SELECT â€
 ## An independent try
 
 A tester (a model) generated 19,000 queries that nest these forms in outer joins, grouping sets, set operations, windows and shared `WITH` queries, on twelve kinds of column.
-No answer differed from PostgreSQL 15's. About 630 were refused, most for a cast to an enum in a query that reads no table of that type.
+No answer differed from PostgreSQL 15's. About 630 were refused, most for a cast to an enum that comes before any table with that type.
