@@ -47,8 +47,10 @@ final class JavaRuns {
         return maxRows(query) == 0 ? Optional.empty() : query.plan().compiled();
     }
 
+    /** Which executor ran can show, so a limit of the session's own choice would let it count hidden rows. */
     private static long maxRows(BoundQuery query) {
-        return query.scope().settings().getLong(MAX_ROWS);
+        long own = query.scope().settings().getLong(MAX_ROWS);
+        return own > 0 && query.plan().translation().hidesRows() ? query.scope().maxJavaRows() : own;
     }
 
     /** By the estimates of its scans, which it plans. */

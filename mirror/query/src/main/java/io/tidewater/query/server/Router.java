@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
 import io.tidewater.engine.Answer;
 import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.Job;
@@ -37,6 +38,7 @@ final class Router {
     private final MaintainedAnswers maintained;
     private final SpreadTotals spread;
     private final Counter duckDbRuns;
+    private final long maxJavaRows;
 
     Router(NodeContext context, QueryEngine engine, MaintainedAnswers maintained, SpreadScans scans) {
         this.engine = engine;
@@ -44,6 +46,11 @@ final class Router {
         java = new JavaRuns(context, engine);
         spread = new SpreadTotals(context, scans, engine);
         duckDbRuns = context.metrics().counter("duckdb_runs");
+        maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
+    }
+
+    long maxJavaRows() {
+        return maxJavaRows;
     }
 
     private Route route(BoundQuery query) {

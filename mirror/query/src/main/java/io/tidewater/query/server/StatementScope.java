@@ -70,6 +70,11 @@ final class StatementScope {
         return client.settings();
     }
 
+    /** The node's limit, whatever the session's. */
+    long maxJavaRows() {
+        return shared.router().maxJavaRows();
+    }
+
     /** {@code live} or {@code applied}, by whichever name the client knows it. */
     String database() {
         return client.database().equals("applied") ? "applied" : "live";

@@ -147,6 +147,20 @@ class RowSecurityIT {
         });
     }
 
+    /** Only Java answers this form, so a refusal would say that the scans passed the limit. */
+    @Test
+    void aSessionsLimitOnJavaCannotCountHiddenRows() throws SQLException {
+        String sql = "SELECT generate_series(1, generate_series(1, id)), unnest(ARRAY[1, 2]) FROM items";
+        assertThat(ask(QueryExecutor.DUCKDB.chosenIn(pool), SHOPS.getFirst(), sql))
+                .isInstanceOf(Answer.Failure.class);
+
+        update(pool, "SET tidewater.java_rows = 1");
+        Answer answer = ask(pool, SHOPS.getFirst(), sql);
+        QueryExecutor.JAVA.chosenIn(pool);
+
+        assertThat(answer).isInstanceOf(Answer.Table.class);
+    }
+
     @Test
     void aKeyLookupFindsOnlyTheTenantsRow() {
         String sql = "SELECT txt FROM items WHERE id = 4";
