@@ -46,7 +46,7 @@ public record Policy(
     public static Policy of(NodeContext context) {
         return new Policy(
                 context.get(Settings.QUERY_MAINTAINED_MEMORY)
-                        .orElse(Runtime.getRuntime().maxMemory() / 5),
+                        .orElse(context.self().name().equals("query-2") ? Runtime.getRuntime().maxMemory() / 5 : 0),
                 Runtime.getRuntime().availableProcessors() / 2.0,
                 8,
                 Duration.ofMillis(50),

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import io.tidewater.executor.partial.KeptTotals;
+import java.util.Set;
 
 /** A query that Java can run. It is compiled once and never changes, so any number of runs may share it. */
 public final class CompiledQuery {
@@ -45,6 +47,7 @@ public final class CompiledQuery {
     private final Slot[] outputs;
     private final List<Operand> operands;
     private final int places;
+    private final Set<Integer> portionedScans;
 
     /** @param given stands in the query for the rows that each run is given, if it is given any */
     private CompiledQuery(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given) {
@@ -57,6 +60,7 @@ public final class CompiledQuery {
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
+        portionedScans = compiler.portionedScans();
     }
 
     /** @throws NotCompilable if it has a part that only DuckDB can run */
@@ -86,6 +90,11 @@ public final class CompiledQuery {
         }
     }
 
+    /** Whether a grouping that can {@linkplain KeptTotals keep its totals} reads the scan. It then never holds all of its rows at once. */
+    public boolean canReadInPortions(int scan) {
+        return portionedScans.contains(scan);
+    }
+
     public List<Slot> outputs() {
         return Arrays.asList(outputs);
     }
@@ -99,7 +108,14 @@ public final class CompiledQuery {
      *     Also if it takes a quarter of the memory for statements.
      */
     public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps) {
-        return run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW);
+        return run(evaluator, scans, maxRows, betweenSteps, null);
+    }
+
+    /** The same, with the totals of earlier runs for its groupings to start from. */
+    public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps, KeptTotals.@Nullable Lookup totals) {
+        var run = new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places);
+        run.useTotals(totals);
+        return run(run, RowSet.ONE_ROW);
     }
 
     private Result run(QueryRun run, RowSet given) {

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import io.tidewater.executor.partial.KeptTotals;
+import io.tidewater.executor.partial.PartialGrouping;
 
 /** One row for each group of each grouping set. In a correlated step, each owner has groups of its own. */
 final class GroupBy implements Operator {
@@ -28,6 +30,7 @@ final class GroupBy implements Operator {
     private final boolean correlated;
     private final List<Formula> keys;
     private final Aggregates aggregates;
+    private final @Nullable PartialGrouping partial;
     private final List<GroupingSet> sets;
     /** Of the keys, the aggregates and the marks. */
     private final Slot[] slots;
@@ -45,8 +48,12 @@ final class GroupBy implements Operator {
         List<Plan.Projection> totals =
                 calls.stream().filter(call -> !isMark(call)).toList();
         keys = compiler.formulas(Lists.transform(grouping.keys(), Plan.Projection::value));
-        aggregates = Aggregates.compile(
-                totals.stream().map(call -> (Aggregate) call.value()).toList(), compiler::expression);
+        List<Aggregate> functions = totals.stream().map(call -> (Aggregate) call.value()).toList();
+        aggregates = Aggregates.compile(functions, compiler::expression);
+        partial = correlated || !marks.isEmpty() ? null : PartialGrouping.of(grouping, functions, compiler::expression, scan -> ((TableRead) compiler.step(scan)).source()).orElse(null);
+        if (partial != null) {
+ compiler.notePortioned(partial.scans());
+}
         List<Slot> keySlots = Lists.transform(grouping.keys(), Plan.Projection::slot);
         sets = grouping.sets().stream()
                 .map(set -> new GroupingSet(
@@ -73,6 +80,11 @@ final class GroupBy implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
+        PartialGrouping.Result kept = fromEarlierTotals(run, outer);
+        if (kept != null) {
+            run.handle(kept.size());
+            return RowSet.of(kept.size(), slots, kept.columns().toArray(Vector[]::new));
+        }
         RowSet rows = input.run(run, outer, null);
         List<Vector> values = Formula.evaluate(keys, rows, run);
         List<RowSet> parts = new ArrayList<>(sets.size());
@@ -81,6 +93,17 @@ final class GroupBy implements Operator {
             parts.add(set.keys.isEmpty() ? totals(set, rows, outer, run) : groups(set, rows, values, outer, run));
         }
         return Append.all(parts, slots, outer);
+    }
+
+    private PartialGrouping.@Nullable Result fromEarlierTotals(QueryRun run, RowSet outer) {
+        KeptTotals.Lookup earlier = run.totals();
+        if (partial == null || earlier == null) {
+            return null;
+        }
+        return partial.run(earlier, run::scan, run.evaluator(), scans -> {
+            QueryRun part = run.over(scans);
+            return new PartialGrouping.Input(new OperandRows(input.run(part, outer, null), part), part);
+        });
     }
 
     /** Also for an owner without rows. */

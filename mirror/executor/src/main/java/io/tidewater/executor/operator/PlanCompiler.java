@@ -35,6 +35,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.HashSet;
 
 /** Turns one query's steps into operators. The rows of a step have owners exactly if it is correlated. */
 final class PlanCompiler {
@@ -54,6 +55,7 @@ final class PlanCompiler {
     private final IdentityHashMap<Plan, List<Projection>> subqueries = new IdentityHashMap<>();
     private final Map<CommonTable, Operator> commonTables = new HashMap<>();
     private final Map<CommonTable, OpenRecursion> recursions = new HashMap<>();
+    private final Set<Integer> portionedScans = new HashSet<>();
     /** The first belong to the scans. */
     private int places;
     /** How many correlated steps lie around the one at hand. */
@@ -88,6 +90,14 @@ final class PlanCompiler {
     /** How many things a run {@linkplain QueryRun#keep keeps}. */
     int places() {
         return places;
+    }
+
+    void notePortioned(List<Integer> indexes) {
+        portionedScans.addAll(indexes);
+    }
+
+    Set<Integer> portionedScans() {
+        return Set.copyOf(portionedScans);
     }
 
     void replace(Plan step, Operator rows) {

@@ -8,6 +8,7 @@ import io.tidewater.scan.Scan;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import io.tidewater.executor.partial.KeptTotals;
 
 /** All that changes while a compiled query runs, on one thread. */
 final class QueryRun extends Evaluation {
@@ -22,6 +23,7 @@ final class QueryRun extends Evaluation {
     private final Runnable betweenSteps;
     private final @Nullable Object[] kept;
     private final long maxBytes = Work.heldBytes() + MemoryAccount.STATEMENTS.limitBytes() / 4;
+    private KeptTotals.@Nullable Lookup totals;
     private long scanned;
     private long handled;
     private boolean partedTies;
@@ -39,6 +41,19 @@ final class QueryRun extends Evaluation {
         this.maxRows = Math.min(maxRows, Integer.MAX_VALUE / STEPS);
         this.betweenSteps = betweenSteps;
         kept = new Object[places];
+    }
+
+    /** A run of the same query that starts afresh, on other rows. */
+    QueryRun over(IntFunction<Scan> others) {
+        return new QueryRun(evaluator(), operands, others, maxRows, betweenSteps, kept.length);
+    }
+
+    void useTotals(KeptTotals.@Nullable Lookup earlier) {
+        totals = earlier;
+    }
+
+    KeptTotals.@Nullable Lookup totals() {
+        return totals;
     }
 
     Operand operand(int column) {

@@ -11,6 +11,9 @@ import io.tidewater.scan.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.HashMap;
+import io.tidewater.executor.partial.ScanColumns;
 
 /** The rows of one of the statement's scans, which is read once however often the step runs. */
 final class TableRead implements Operator {
@@ -32,6 +35,14 @@ final class TableRead implements Operator {
         this.scan = scan;
         this.slots = slots;
         this.columns = columns;
+    }
+
+    ScanColumns source() {
+        Map<Slot, Integer> places = new HashMap<>();
+        for (int i = 0; i < slots.length; i++) {
+            places.put(slots[i], columns[i]);
+        }
+        return new ScanColumns(scan, places);
     }
 
     @Override

@@ -16,6 +16,9 @@ import io.tidewater.query.server.RunSizes.Size;
 import io.tidewater.scan.Scan;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import io.tidewater.executor.partial.KeptTotals;
+import io.tidewater.scan.run.ChunkScan;
+import java.util.List;
 
 /** Runs queries in Java, on their sessions' threads, and notes how large they prove. */
 final class JavaRuns {
@@ -26,12 +29,24 @@ final class JavaRuns {
     /** As in DuckDB's quick lane. A larger result is better streamed. */
     private static final long MAX_RESULT_BYTES = 2 << 20;
 
+    /** A run that reads in portions may scan so many times the rows. */
+    private static final int PORTIONS = 4;
+
     private final QueryEngine engine;
+    private final @Nullable KeptTotals totals;
     private final Counter answered;
     private final Counter handedOver;
 
     JavaRuns(NodeContext context, QueryEngine engine) {
         this.engine = engine;
+        // For the comparison: query-1 is plain, 2 has shapes, 3 totals for each piece, and 4 corrected totals.
+        String name = context.self().name();
+        var kept = new KeptTotals(Runtime.getRuntime().maxMemory() / 10, 4096, name.equals("query-3"));
+        totals = name.equals("query-3") || name.equals("query-4") ? kept : null;
+        context.metrics().watch("partial_totals_bytes", kept::bytes);
+        context.metrics().watch("partial_totals_own_bytes", kept::ownBytes);
+        context.metrics().watch("partial_totals_rows_spared_total", kept::sparedRows);
+        context.metrics().watch("partial_totals_rows_total", kept::allRows);
         answered = context.metrics().counter("java_answers");
         handedOver = context.metrics().counter("java_handovers");
     }
@@ -78,13 +93,13 @@ final class JavaRuns {
         HeldRows rows = engine.inJava(running, () -> {
             long maxRows = maxRows(query);
             long expectedRows = expectedRows(query);
-            Size expected = sizeOf(expectedRows, maxRows);
+            Size expected = sizeOf(expectedRows, readsInPortions(compiled, query) ? PORTIONS * maxRows : maxRows);
             if (expected.compareTo(most) > 0) {
                 found[0] = expected;
                 return null;
             }
             running.expectRows(expectedRows);
-            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows)))
+            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows, most)))
                     .orElse(null);
             if (answer == null) {
                 handedOver.increment();
@@ -98,10 +113,20 @@ final class JavaRuns {
         return rows;
     }
 
-    private static @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows) {
+    private boolean readsInPortions(CompiledQuery compiled, BoundQuery query) {
+        List<Scan> scans = query.scans();
+        boolean all = totals != null;
+        for (int i = 0; all && i < scans.size(); i++) {
+            all = compiled.canReadInPortions(i) && scans.get(i) instanceof ChunkScan;
+        }
+        return all;
+    }
+
+    private @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows, Size most) {
+        KeptTotals.Lookup earlier = totals == null || most == Size.SMALL || !query.plan().isRepeatable() ? null : new KeptTotals.Lookup(totals, query.sizeKey());
         try {
             CompiledQuery.Result result =
-                    compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay);
+                    compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay, earlier);
             return JavaAnswer.of(compiled.outputs(), result, MAX_RESULT_BYTES);
         } catch (TooLarge _) {
             return null;
