@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param commonGap a shape is common if at least one in so many of the node's queries is a run of it
  * @param credit how far a shape's upkeep may exceed what it saves before it is dropped
  * @param checkPause the least time between two answers that are also computed the plain way
+ * @param rowsForKeptTotals a grouping of so many rows keeps its totals for its next run
  */
 public record Policy(
         long memoryBytes,
@@ -23,7 +24,8 @@ public record Policy(
         int commonGap,
         Duration credit,
         Duration checkPause,
-        Builds builds) {
+        Builds builds,
+        long rowsForKeptTotals) {
     /**
      * @param longRows a build of more rows waits for others like it, gives way to an index, and is stored
      * @param threads the most that one build uses
@@ -46,7 +48,7 @@ public record Policy(
     public static Policy of(NodeContext context) {
         return new Policy(
                 context.get(Settings.QUERY_MAINTAINED_MEMORY)
-                        .orElse(context.self().name().equals("query-2") ? Runtime.getRuntime().maxMemory() / 5 : 0),
+                        .orElse(Runtime.getRuntime().maxMemory() / 5),
                 Runtime.getRuntime().availableProcessors() / 2.0,
                 8,
                 Duration.ofMillis(50),
@@ -56,6 +58,7 @@ public record Policy(
                 Duration.ofSeconds(5),
                 // Scans that came more often would be taken for a habit, and every new file be prepared for them.
                 Duration.ofSeconds(15),
-                Builds.USUAL);
+                Builds.USUAL,
+                20_000);
     }
 }

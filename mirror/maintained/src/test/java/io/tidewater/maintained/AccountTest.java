@@ -21,7 +21,8 @@ class AccountTest {
                     100,
                     Duration.ofSeconds(5),
                     Duration.ZERO,
-                    Policy.Builds.USUAL),
+                    Policy.Builds.USUAL,
+                    1),
             () -> queries);
     private long now;
 

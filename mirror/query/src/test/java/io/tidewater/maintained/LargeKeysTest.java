@@ -115,6 +115,7 @@ class LargeKeysTest {
                 0,
                 EAGER.credit(),
                 Duration.ofDays(1),
-                EAGER.builds());
+                EAGER.builds(),
+                Long.MAX_VALUE);
     }
 }

@@ -276,6 +276,7 @@ class LongBuildsTest {
                 Integer.MAX_VALUE,
                 Duration.ofDays(1),
                 Duration.ZERO,
-                PIECEMEAL);
+                PIECEMEAL,
+                1);
     }
 }

@@ -281,7 +281,8 @@ class MaintainedQueriesTest {
                         EAGER.commonGap(),
                         EAGER.credit(),
                         Duration.ZERO,
-                        EAGER.builds()));
+                        EAGER.builds(),
+                        1));
 
         for (int run = 0; run < 4; run++) {
             outcome(live, BY_ACCOUNT, List.of(run));
@@ -420,7 +421,8 @@ class MaintainedQueriesTest {
                 EAGER.commonGap(),
                 credit,
                 Duration.ZERO,
-                EAGER.builds());
+                EAGER.builds(),
+                1);
     }
 
     private void runUntilHit(String sql) {

@@ -7,16 +7,16 @@ import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.LastSteps;
+import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Scan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.partial.KeptTotals;
-import java.util.Set;
 
 /** A query that Java can run. It is compiled once and never changes, so any number of runs may share it. */
 public final class CompiledQuery {
@@ -112,7 +112,12 @@ public final class CompiledQuery {
     }
 
     /** The same, with the totals of earlier runs for its groupings to start from. */
-    public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps, KeptTotals.@Nullable Lookup totals) {
+    public Result run(
+            Evaluator evaluator,
+            IntFunction<Scan> scans,
+            long maxRows,
+            Runnable betweenSteps,
+            KeptTotals.@Nullable Lookup totals) {
         var run = new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places);
         run.useTotals(totals);
         return run(run, RowSet.ONE_ROW);

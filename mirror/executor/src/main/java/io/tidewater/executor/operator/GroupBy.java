@@ -9,14 +9,14 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.aggregate.Aggregates;
 import io.tidewater.executor.key.Groups;
+import io.tidewater.executor.partial.KeptTotals;
+import io.tidewater.executor.partial.PartialGrouping;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.partial.KeptTotals;
-import io.tidewater.executor.partial.PartialGrouping;
 
 /** One row for each group of each grouping set. In a correlated step, each owner has groups of its own. */
 final class GroupBy implements Operator {
@@ -48,12 +48,20 @@ final class GroupBy implements Operator {
         List<Plan.Projection> totals =
                 calls.stream().filter(call -> !isMark(call)).toList();
         keys = compiler.formulas(Lists.transform(grouping.keys(), Plan.Projection::value));
-        List<Aggregate> functions = totals.stream().map(call -> (Aggregate) call.value()).toList();
+        List<Aggregate> functions =
+                totals.stream().map(call -> (Aggregate) call.value()).toList();
         aggregates = Aggregates.compile(functions, compiler::expression);
-        partial = correlated || !marks.isEmpty() ? null : PartialGrouping.of(grouping, functions, compiler::expression, scan -> ((TableRead) compiler.step(scan)).source()).orElse(null);
+        partial = correlated || !marks.isEmpty()
+                ? null
+                : PartialGrouping.of(
+                                grouping,
+                                functions,
+                                compiler::expression,
+                                scan -> ((TableRead) compiler.step(scan)).source())
+                        .orElse(null);
         if (partial != null) {
- compiler.notePortioned(partial.scans());
-}
+            compiler.notePortioned(partial.scans());
+        }
         List<Slot> keySlots = Lists.transform(grouping.keys(), Plan.Projection::slot);
         sets = grouping.sets().stream()
                 .map(set -> new GroupingSet(
@@ -80,7 +88,9 @@ final class GroupBy implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
-        PartialGrouping.Result kept = fromEarlierTotals(run, outer);
+        KeptTotals.Lookup earlier = run.totals();
+        PartialGrouping.Result kept =
+                partial == null || earlier == null ? null : partial.run(earlier, new InputInPortions(input, run));
         if (kept != null) {
             run.handle(kept.size());
             return RowSet.of(kept.size(), slots, kept.columns().toArray(Vector[]::new));
@@ -93,17 +103,6 @@ final class GroupBy implements Operator {
             parts.add(set.keys.isEmpty() ? totals(set, rows, outer, run) : groups(set, rows, values, outer, run));
         }
         return Append.all(parts, slots, outer);
-    }
-
-    private PartialGrouping.@Nullable Result fromEarlierTotals(QueryRun run, RowSet outer) {
-        KeptTotals.Lookup earlier = run.totals();
-        if (partial == null || earlier == null) {
-            return null;
-        }
-        return partial.run(earlier, run::scan, run.evaluator(), scans -> {
-            QueryRun part = run.over(scans);
-            return new PartialGrouping.Input(new OperandRows(input.run(part, outer, null), part), part);
-        });
     }
 
     /** Also for an owner without rows. */

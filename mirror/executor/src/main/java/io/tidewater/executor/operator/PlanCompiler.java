@@ -25,6 +25,7 @@ import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +36,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.HashSet;
 
 /** Turns one query's steps into operators. The rows of a step have owners exactly if it is correlated. */
 final class PlanCompiler {

@@ -4,11 +4,11 @@ import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.scan.Scan;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.partial.KeptTotals;
 
 /** All that changes while a compiled query runs, on one thread. */
 final class QueryRun extends Evaluation {
@@ -43,9 +43,9 @@ final class QueryRun extends Evaluation {
         kept = new Object[places];
     }
 
-    /** A run of the same query that starts afresh, on other rows. */
+    /** A run of the same query that starts afresh, on other rows, and never gives way. */
     QueryRun over(IntFunction<Scan> others) {
-        return new QueryRun(evaluator(), operands, others, maxRows, betweenSteps, kept.length);
+        return new QueryRun(evaluator(), operands, others, maxRows, () -> {}, kept.length);
     }
 
     void useTotals(KeptTotals.@Nullable Lookup earlier) {

@@ -3,17 +3,17 @@ package io.tidewater.executor.operator;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.ColumnGroup.Access;
+import io.tidewater.executor.partial.ScanColumns;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.StoredColumns;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.util.HashMap;
-import io.tidewater.executor.partial.ScanColumns;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one of the statement's scans, which is read once however often the step runs. */
 final class TableRead implements Operator {

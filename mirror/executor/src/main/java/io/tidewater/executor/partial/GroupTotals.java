@@ -23,7 +23,8 @@ final class GroupTotals {
     record Sum(Aggregate call, @Nullable CompiledExpression filter, List<CompiledExpression> arguments) {}
 
     /** What is kept. Only the rows that pass the filter count. */
-    record Layout(@Nullable CompiledExpression filter, List<SqlType> types, List<CompiledExpression> keys, List<Sum> sums) {}
+    record Layout(
+            @Nullable CompiledExpression filter, List<SqlType> types, List<CompiledExpression> keys, List<Sum> sums) {}
 
     /** A sum has two or three longs for each group, and seldom a big number. */
     private static final int BYTES_PER_SUM = 32;
@@ -92,7 +93,8 @@ final class GroupTotals {
     /** Without the groups that have no rows left. */
     static GroupTotals merged(Layout layout, List<GroupTotals> parts) {
         List<Vector> keys = keysOf(layout.types, parts);
-        Groups groups = Groups.of(keys, parts.stream().mapToInt(GroupTotals::size).sum());
+        Groups groups =
+                Groups.of(keys, parts.stream().mapToInt(GroupTotals::size).sum());
         long[] counts = new long[groups.count()];
         int row = 0;
         for (GroupTotals part : parts) {
@@ -108,7 +110,9 @@ final class GroupTotals {
             places[left[place]] = place;
             leftCounts[place] = counts[left[place]];
         }
-        List<Totals> sums = layout.sums.stream().map(sum -> Totals.of(sum.call, Math.max(1, left.length))).toList();
+        List<Totals> sums = layout.sums.stream()
+                .map(sum -> Totals.of(sum.call, Math.max(1, left.length)))
+                .toList();
         int from = 0;
         for (GroupTotals part : parts) {
             int[] targets = Selections.compose(places, Arrays.copyOfRange(groups.ofRows(), from, from + part.size()));
@@ -124,7 +128,9 @@ final class GroupTotals {
     static List<Vector> keysOf(List<SqlType> types, List<GroupTotals> parts) {
         Work.charge(2 * parts.stream().mapToLong(GroupTotals::bytes).sum());
         return IntStream.range(0, types.size())
-                .mapToObj(key -> Vector.concat(types.get(key), parts.stream().map(part -> part.keys.get(key)).toList()))
+                .mapToObj(key -> Vector.concat(
+                        types.get(key),
+                        parts.stream().map(part -> part.keys.get(key)).toList()))
                 .toList();
     }
 
@@ -137,6 +143,7 @@ final class GroupTotals {
         for (Sum sum : layout.sums) {
             perGroup += sum.call.type().isFree() ? BYTES_PER_FREE_SUM : BYTES_PER_SUM;
         }
-        return perGroup * size() + keys.stream().mapToLong(Vector::retainedBytes).sum();
+        return perGroup * size()
+                + keys.stream().mapToLong(Vector::retainedBytes).sum();
     }
 }

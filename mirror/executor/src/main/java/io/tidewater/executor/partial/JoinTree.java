@@ -1,13 +1,12 @@
 package io.tidewater.executor.partial;
 
-import io.tidewater.executor.vector.Rows;
+import io.tidewater.executor.partial.LinkedTables.Link;
 import io.tidewater.scan.run.ChunkRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import io.tidewater.executor.partial.LinkedTables.Link;
 
 /** A join as seen from one of its tables. Each joined row belongs to one row of that root, so the root's rows can be taken in any portions. */
 record JoinTree(int root, List<Link> links) {
@@ -28,9 +27,12 @@ record JoinTree(int root, List<Link> links) {
         }
         for (Link link : links.reversed()) {
             ChunkRows children = same.get(link.child());
-            List<ChunkRows> changed = List.of(before.get(link.child()).without(children), now.get(link.child()).without(children));
+            List<ChunkRows> changed = List.of(
+                    before.get(link.child()).without(children),
+                    now.get(link.child()).without(children));
             ChunkRows parents = same.get(link.parent());
-            same.set(link.parent(), parents.without(parents.matching(link.parentColumn(), changed, link.childColumn())));
+            same.set(
+                    link.parent(), parents.without(parents.matching(link.parentColumn(), changed, link.childColumn())));
         }
         return same.get(root);
     }
@@ -40,7 +42,10 @@ record JoinTree(int root, List<Link> links) {
         List<ChunkRows> taken = new ArrayList<>(tables);
         taken.set(root, roots);
         for (Link link : links) {
-            taken.set(link.child(), tables.get(link.child()).matching(link.childColumn(), List.of(taken.get(link.parent())), link.parentColumn()));
+            taken.set(
+                    link.child(),
+                    tables.get(link.child())
+                            .matching(link.childColumn(), List.of(taken.get(link.parent())), link.parentColumn()));
         }
         return taken;
     }

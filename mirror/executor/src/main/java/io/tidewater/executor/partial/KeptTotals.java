@@ -23,9 +23,9 @@ public final class KeptTotals {
      * @param failures how often in a row keeping totals has spared nothing
      * @param skips how many runs are to go the plain way before the next try
      */
-    record Entry(List<ChunkRows> rows, List<GroupTotals> totals, int failures, int skips, Map<Object, List<GroupTotals>> pieces) {
+    record Entry(List<ChunkRows> rows, List<GroupTotals> totals, int failures, int skips) {
         /** A run that comes only once should cost nothing. */
-        static final Entry UNSEEN = new Entry(List.of(), List.of(), 0, 1, Map.of());
+        static final Entry UNSEEN = new Entry(List.of(), List.of(), 0, 1);
 
         /** A slice may be loaded anew now and then, but one that does not fit the cache is for each run. */
         private static final int FAILURES_BEFORE_PAUSE = 2;
@@ -41,62 +41,53 @@ public final class KeptTotals {
         }
 
         Entry skipped() {
-            return new Entry(rows, totals, failures, skips - 1, Map.of());
+            return new Entry(rows, totals, failures, skips - 1);
         }
 
         Entry paused() {
-            return new Entry(List.of(), List.of(), Math.min(failures + 1, MOST_FAILURES), 2 << failures, Map.of());
+            return new Entry(List.of(), List.of(), Math.min(failures + 1, MOST_FAILURES), 2 << failures);
         }
 
-        Entry next(List<ChunkRows> newRows, List<GroupTotals> newTotals, boolean hasSpared, Map<Object, List<GroupTotals>> newPieces) {
+        Entry next(List<ChunkRows> newRows, List<GroupTotals> newTotals, boolean hasSpared) {
             if (hasSpared || !hasTotals()) {
-                return new Entry(newRows, newTotals, hasSpared ? 0 : failures, 0, newPieces);
+                return new Entry(newRows, newTotals, hasSpared ? 0 : failures, 0);
             }
-            return failures < FAILURES_BEFORE_PAUSE ? new Entry(newRows, newTotals, failures + 1, 0, newPieces) : paused();
+            return failures < FAILURES_BEFORE_PAUSE ? new Entry(newRows, newTotals, failures + 1, 0) : paused();
         }
     }
 
     private static final int MAX_ENTRIES = 1 << 14;
     private static final int BYTES_PER_ENTRY = 256;
 
-    final long leastRows;
-    final boolean byPieces;
+    private final long leastRows;
     private final long maxBytes;
     private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
     /** For each chunk's storage, how many entries keep it alive. */
     private final IdentityHashMap<Object, Integer> holders = new IdentityHashMap<>();
 
     private final LongAdder sparedRows = new LongAdder();
-    private final LongAdder allRows = new LongAdder();
     private long bytes;
-    private long ownBytes;
 
     /** @param leastRows a grouping of fewer keeps nothing */
-    public KeptTotals(long maxBytes, long leastRows, boolean byPieces) {
+    public KeptTotals(long maxBytes, long leastRows) {
         this.maxBytes = maxBytes;
         this.leastRows = leastRows;
-        this.byPieces = byPieces;
+    }
+
+    public boolean areWorthKeeping(long rows) {
+        return rows >= leastRows && maxBytes > 0;
     }
 
     public synchronized long bytes() {
         return bytes;
     }
 
-    public synchronized long ownBytes() {
-        return ownBytes;
-    }
-
     public long sparedRows() {
         return sparedRows.sum();
     }
 
-    public long allRows() {
-        return allRows.sum();
-    }
-
-    void noteRun(long spared, long all) {
+    void noteSpared(long spared) {
         sparedRows.add(spared);
-        allRows.add(all);
     }
 
     synchronized Entry get(Key key) {
@@ -118,8 +109,9 @@ public final class KeptTotals {
     }
 
     private void count(Key key, Entry entry, int sign) {
-        long own = BYTES_PER_ENTRY + Footprint.of(key.parameters) + entry.totals.stream().mapToLong(GroupTotals::bytes).sum();
-        own += entry.pieces.values().stream().flatMap(List::stream).mapToLong(GroupTotals::bytes).sum();
+        long own = BYTES_PER_ENTRY
+                + Footprint.of(key.parameters)
+                + entry.totals.stream().mapToLong(GroupTotals::bytes).sum();
         for (ChunkRows table : entry.rows) {
             for (Chunk chunk : table.chunks()) {
                 int before = holders.getOrDefault(chunk.storage(), 0);
@@ -134,6 +126,5 @@ public final class KeptTotals {
             }
         }
         bytes += sign * own;
-        ownBytes += sign * own;
     }
 }

@@ -51,7 +51,8 @@ final class LinkedTables {
     private boolean add(Plan step) {
         switch (step) {
             case Plan.Scan scan -> scans.add(scan);
-            case Plan.Join join when !join.keepsRight() -> {
+            case Plan.Join join
+            when !join.keepsRight() -> {
                 boolean hasLeft = add(join.left());
                 int right = scans.size();
                 if (!hasLeft || !add(join.right()) || (join.keepsLeft() && scans.size() != right + 1)) {
@@ -63,7 +64,8 @@ final class LinkedTables {
                 addConditions(join.on(), join.keepsLeft() ? right : -1);
                 return join.right() instanceof Plan.Scan || !join.isLateral();
             }
-            case Plan.Select select when worksRowByRow(select) -> {
+            case Plan.Select select
+            when worksRowByRow(select) -> {
                 if (!add(select.from())) {
                     return false;
                 }
@@ -112,18 +114,24 @@ final class LinkedTables {
                 continue;
             }
             Plan.Scan scan = scans.get(child);
-            ScanConditions.equalInStoredForm(test, scan, scan.column(slot).id(), scans).ifPresent(other -> {
-                int parent = tableOf(other);
-                boolean holds = condition.padded >= 0 ? condition.padded == child : !padded.contains(child) && !padded.contains(parent);
-                if (holds && parent >= 0 && parent != child) {
-                    links.add(new Link(parent, columnOf(parent, other), child, columnOf(child, slot)));
-                }
-            });
+            ScanConditions.equalInStoredForm(test, scan, scan.column(slot).id(), scans)
+                    .ifPresent(other -> {
+                        int parent = tableOf(other);
+                        boolean holds = condition.padded >= 0
+                                ? condition.padded == child
+                                : !padded.contains(child) && !padded.contains(parent);
+                        if (holds && parent >= 0 && parent != child) {
+                            links.add(new Link(parent, columnOf(parent, other), child, columnOf(child, slot)));
+                        }
+                    });
         }
     }
 
     private int tableOf(Slot slot) {
-        return IntStream.range(0, sources.size()).filter(table -> columnOf(table, slot) >= 0).findFirst().orElse(-1);
+        return IntStream.range(0, sources.size())
+                .filter(table -> columnOf(table, slot) >= 0)
+                .findFirst()
+                .orElse(-1);
     }
 
     private int columnOf(int table, Slot slot) {

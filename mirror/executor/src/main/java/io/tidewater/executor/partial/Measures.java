@@ -9,6 +9,7 @@ import io.tidewater.executor.aggregate.Totals;
 import io.tidewater.executor.expression.CompiledExpression;
 import io.tidewater.executor.expression.Evaluation;
 import io.tidewater.executor.key.Groups;
+import io.tidewater.executor.partial.GroupTotals.Layout;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Rows;
 import io.tidewater.executor.vector.Selections;
@@ -20,7 +21,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.partial.GroupTotals.Layout;
 
 /**
  * A grouping's keys and aggregates in a form from which rows can be subtracted. The first layout has its groups, with the counts and sums.
@@ -41,15 +41,28 @@ final class Measures {
             CompiledExpression filter = condition.equals(Core.TRUE) ? null : compiler.apply(condition);
             calls.add(new Call(GroupedFunction.of(call), isSum(call) ? 0 : layouts.size(), sums.size()));
             if (isSum(call)) {
-                sums.add(new GroupTotals.Sum(call, filter, call.arguments().stream().map(compiler).toList()));
+                sums.add(new GroupTotals.Sum(
+                        call, filter, call.arguments().stream().map(compiler).toList()));
             } else {
-                layouts.add(layout(filter, Stream.concat(keys.stream(), call.arguments().stream()).toList(), List.of(), compiler));
+                layouts.add(layout(
+                        filter,
+                        Stream.concat(keys.stream(), call.arguments().stream()).toList(),
+                        List.of(),
+                        compiler));
             }
         }
     }
 
-    private static Layout layout(@Nullable CompiledExpression filter, List<Expr> keys, List<GroupTotals.Sum> sums, Function<Expr, CompiledExpression> compiler) {
-        return new Layout(filter, keys.stream().map(Expr::type).toList(), keys.stream().map(compiler).toList(), sums);
+    private static Layout layout(
+            @Nullable CompiledExpression filter,
+            List<Expr> keys,
+            List<GroupTotals.Sum> sums,
+            Function<Expr, CompiledExpression> compiler) {
+        return new Layout(
+                filter,
+                keys.stream().map(Expr::type).toList(),
+                keys.stream().map(compiler).toList(),
+                sums);
     }
 
     static boolean canKeep(List<Expr> keys, List<Aggregate> aggregates) {
@@ -80,12 +93,16 @@ final class Measures {
 
     /** One for each layout, as in all such lists. */
     List<GroupTotals> of(Rows rows, Evaluation run, int sign) {
-        return layouts.stream().map(layout -> GroupTotals.of(layout, rows, run, sign)).toList();
+        return layouts.stream()
+                .map(layout -> GroupTotals.of(layout, rows, run, sign))
+                .toList();
     }
 
     List<GroupTotals> merged(List<List<GroupTotals>> parts) {
         return IntStream.range(0, layouts.size())
-                .mapToObj(at -> GroupTotals.merged(layouts.get(at), parts.stream().map(part -> part.get(at)).toList()))
+                .mapToObj(at -> GroupTotals.merged(
+                        layouts.get(at),
+                        parts.stream().map(part -> part.get(at)).toList()))
                 .toList();
     }
 
@@ -101,8 +118,12 @@ final class Measures {
             } else {
                 GroupTotals values = merged.get(call.layout);
                 int both = groups.size() + values.size();
-                int[] numbers = Groups.of(GroupTotals.keysOf(types, List.of(groups, values)), both).ofRows();
-                columns.add(call.function.compute(values.keys.subList(types.size(), values.keys.size()), Arrays.copyOfRange(numbers, groups.size(), both), size));
+                int[] numbers = Groups.of(GroupTotals.keysOf(types, List.of(groups, values)), both)
+                        .ofRows();
+                columns.add(call.function.compute(
+                        values.keys.subList(types.size(), values.keys.size()),
+                        Arrays.copyOfRange(numbers, groups.size(), both),
+                        size));
             }
         }
         return new PartialGrouping.Result(size, columns);

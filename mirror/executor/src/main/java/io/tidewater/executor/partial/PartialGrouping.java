@@ -6,25 +6,22 @@ import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
-import io.tidewater.executor.aggregate.Totals;
 import io.tidewater.executor.expression.CompiledExpression;
 import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.executor.partial.KeptTotals.Entry;
 import io.tidewater.executor.vector.Rows;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.scan.Scan;
+import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.run.ChunkRows;
 import io.tidewater.scan.run.ChunkScan;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.partial.KeptTotals.Entry;
-import io.tidewater.scan.chunk.Chunk;
 
 /**
  * Computes a grouping from the totals of an earlier run. It subtracts the rows that only that run's scans had, and adds those that
@@ -36,6 +33,19 @@ public final class PartialGrouping {
 
     /** Joined and filtered rows, with what their expressions are computed in. */
     public record Input(Rows rows, Evaluation run) {}
+
+    /** The query's run. */
+    public interface Host {
+        Scan scan(int index);
+
+        Evaluator evaluator();
+
+        /** Computes the grouping's input from other scans, by their indexes. It neither waits nor gives way. */
+        Input inputOf(IntFunction<Scan> scans);
+
+        /** It may wait or throw. */
+        void beforePortion(long rows);
+    }
 
     /** So few rows stay in the processor's caches from step to step. */
     private static final int CHUNKS_PER_PORTION = 8;
@@ -58,9 +68,14 @@ public final class PartialGrouping {
 
     /** @param grouping not correlated */
     public static Optional<PartialGrouping> of(
-            Plan.Grouping grouping, List<Aggregate> calls, Function<Expr, CompiledExpression> compiler, Function<Plan.Scan, ScanColumns> sourceOf) {
+            Plan.Grouping grouping,
+            List<Aggregate> calls,
+            Function<Expr, CompiledExpression> compiler,
+            Function<Plan.Scan, ScanColumns> sourceOf) {
         List<Expr> keys = Lists.transform(grouping.keys(), Plan.Projection::value);
-        if (grouping.sets().size() != 1 || !grouping.sets().getFirst().containsAll(Lists.transform(grouping.keys(), Plan.Projection::slot)) || !Measures.canKeep(keys, calls)) {
+        if (grouping.sets().size() != 1
+                || !grouping.sets().getFirst().containsAll(Lists.transform(grouping.keys(), Plan.Projection::slot))
+                || !Measures.canKeep(keys, calls)) {
             return Optional.empty();
         }
         return LinkedTables.of(grouping.from(), grouping.where(), sourceOf).flatMap(tables -> {
@@ -86,61 +101,67 @@ public final class PartialGrouping {
         }
     }
 
-    /**
-     * Null if the grouping is better computed in the plain way.
-     *
-     * @param inputOf computes the grouping's input from other scans, by their indexes
-     */
-    public @Nullable Result run(KeptTotals.Lookup lookup, IntFunction<Scan> scans, Evaluator evaluator, Function<IntFunction<Scan>, Input> inputOf) {
+    /** Null if the grouping is better computed in the plain way, which also knows what error to raise. */
+    public @Nullable Result run(KeptTotals.Lookup lookup, Host host) {
         List<ChunkRows> rows = new ArrayList<>();
         for (int scan : tables.scans()) {
-            if (!(scans.apply(scan) instanceof ChunkScan held)) {
+            if (!(host.scan(scan) instanceof ChunkScan held)) {
                 return null;
             }
             rows.add(held.detached());
         }
         KeptTotals cache = lookup.cache();
-        JoinTree tree = JoinTree.of(tables, rows).filter(found -> rows.get(found.root()).size() >= cache.leastRows).orElse(null);
+        JoinTree tree = JoinTree.of(tables, rows)
+                .filter(found -> cache.areWorthKeeping(rows.get(found.root()).size()))
+                .orElse(null);
         if (tree == null) {
             return null;
         }
         KeptTotals.Key key;
         try {
-            key = new KeptTotals.Key(identity, lookup.likeness(), evaluator.values(parameters));
+            key = new KeptTotals.Key(
+                    identity, lookup.likeness(), host.evaluator().values(parameters));
         } catch (PgException _) {
             // It may be in a branch that no row takes.
             return null;
         }
-            Entry entry = cache.get(key);
-            if (!entry.isDue() && (entry.failures() > 0 || rows.get(tree.root()).size() < CHUNKS_PER_PORTION * Chunk.MAX_ROWS)) {
-                cache.put(key, entry.skipped());
-                return null;
-            }
-            var step = new Step(tree, rows, inputOf);
-            List<GroupTotals> totals = cache.byPieces ? step.byPieces(entry) : step.from(entry);
-            long size = rows.get(tree.root()).size();
-            boolean hasFewGroups = ROWS_PER_GROUP * totals.stream().mapToLong(GroupTotals::size).sum() <= size;
-            cache.put(key, hasFewGroups ? entry.next(rows, totals, step.spared > 0, step.pieces) : entry.paused());
-            cache.noteRun(step.spared, size);
-            return measures.results(totals);
+        Entry entry = cache.get(key);
+        long size = rows.get(tree.root()).size();
+        // Portions pay for themselves where there are several, even if no run follows.
+        if (!entry.isDue() && (entry.failures() > 0 || size <= CHUNKS_PER_PORTION * Chunk.MAX_ROWS)) {
+            cache.put(key, entry.skipped());
+            return null;
+        }
+        var step = new Step(tree, rows, host);
+        List<GroupTotals> totals = step.from(entry);
+        if (totals == null) {
+            cache.put(key, entry.paused());
+            return null;
+        }
+        boolean hasFewGroups =
+                ROWS_PER_GROUP * totals.stream().mapToLong(GroupTotals::size).sum() <= size;
+        cache.put(key, hasFewGroups ? entry.next(rows, totals, step.spared > 0) : entry.paused());
+        cache.noteSpared(step.spared);
+        return measures.results(totals);
     }
 
     /** One run's way to its totals. */
     private final class Step {
         private final JoinTree tree;
         private final List<ChunkRows> rows;
-        private final Function<IntFunction<Scan>, Input> inputOf;
+        private final Host host;
         private final List<List<GroupTotals>> parts = new ArrayList<>();
-        final Map<Object, List<GroupTotals>> pieces = new HashMap<>();
         /** The root's rows that it did not have to read. */
         long spared;
 
-        Step(JoinTree tree, List<ChunkRows> rows, Function<IntFunction<Scan>, Input> inputOf) {
+        Step(JoinTree tree, List<ChunkRows> rows, Host host) {
             this.tree = tree;
             this.rows = rows;
-            this.inputOf = inputOf;
+            this.host = host;
         }
 
+        /** Null if something fails for a row, which may be one that this run must not learn of. */
+        @Nullable
         List<GroupTotals> from(Entry earlier) {
             ChunkRows added = rows.get(tree.root());
             if (earlier.hasTotals()) {
@@ -149,46 +170,35 @@ public final class PartialGrouping {
                 if (removed.size() < same.size()) {
                     spared = same.size() - removed.size();
                     parts.add(earlier.totals());
-                    add(removed, earlier.rows(), -1);
+                    if (!add(removed, earlier.rows(), -1)) {
+                        return null;
+                    }
                     added = added.without(same);
                 }
             }
-            add(added, rows, 1);
+            if (!add(added, rows, 1)) {
+                return null;
+            }
             return spared > 0 && parts.size() == 1 ? parts.getFirst() : measures.merged(parts);
         }
 
-        /** Keeps totals for each of the root's chunks, and computes a chunk anew if anything in it differs. */
-        List<GroupTotals> byPieces(Entry earlier) {
-            Map<Object, List<GroupTotals>> valid = new HashMap<>(earlier.pieces());
-            if (earlier.hasTotals()) {
-                ChunkRows same = tree.unchanged(earlier.rows(), rows);
-                for (List<ChunkRows> version : List.of(earlier.rows(), rows)) {
-                    version.get(tree.root()).without(same).chunks().forEach(chunk -> valid.remove(chunk.storage()));
-                }
-            }
-            for (ChunkRows piece : rows.get(tree.root()).portions(1)) {
-                Object storage = piece.chunks().getFirst().storage();
-                List<GroupTotals> known = valid.get(storage);
-                if (known == null) {
-                    add(piece, rows, 1);
-                } else {
-                    parts.add(known);
-                    spared += piece.size();
-                }
-                pieces.put(storage, parts.getLast());
-            }
-            return measures.merged(parts);
-        }
-
-        private void add(ChunkRows roots, List<ChunkRows> version, int sign) {
+        private boolean add(ChunkRows roots, List<ChunkRows> version, int sign) {
             for (ChunkRows portion : roots.portions(CHUNKS_PER_PORTION)) {
-                parts.add(Work.briefly(() -> {
-                    List<ChunkRows> taken = tree.withPartners(portion, version);
-                    Input input = inputOf.apply(scan -> taken.get(tables.scans().indexOf(scan)).scan());
-                    return measures.of(input.rows, input.run, sign);
-                }));
-                Work.charge(parts.getLast().stream().mapToLong(GroupTotals::bytes).sum());
+                host.beforePortion(portion.size());
+                try {
+                    parts.add(Work.briefly(() -> {
+                        List<ChunkRows> taken = tree.withPartners(portion, version);
+                        Input input = host.inputOf(
+                                scan -> taken.get(tables.scans().indexOf(scan)).scan());
+                        return measures.of(input.rows, input.run, sign);
+                    }));
+                } catch (PgException _) {
+                    return false;
+                }
+                Work.charge(
+                        parts.getLast().stream().mapToLong(GroupTotals::bytes).sum());
             }
+            return true;
         }
     }
 }

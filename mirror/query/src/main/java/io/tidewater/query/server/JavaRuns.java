@@ -11,14 +11,14 @@ import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.operator.TooLarge;
+import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
 import io.tidewater.scan.Scan;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.scan.run.ChunkScan;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Runs queries in Java, on their sessions' threads, and notes how large they prove. */
 final class JavaRuns {
@@ -33,20 +33,13 @@ final class JavaRuns {
     private static final int PORTIONS = 4;
 
     private final QueryEngine engine;
-    private final @Nullable KeptTotals totals;
+    private final KeptTotals totals;
     private final Counter answered;
     private final Counter handedOver;
 
-    JavaRuns(NodeContext context, QueryEngine engine) {
+    JavaRuns(NodeContext context, QueryEngine engine, KeptTotals totals) {
+        this.totals = totals;
         this.engine = engine;
-        // For the comparison: query-1 is plain, 2 has shapes, 3 totals for each piece, and 4 corrected totals.
-        String name = context.self().name();
-        var kept = new KeptTotals(Runtime.getRuntime().maxMemory() / 10, 4096, name.equals("query-3"));
-        totals = name.equals("query-3") || name.equals("query-4") ? kept : null;
-        context.metrics().watch("partial_totals_bytes", kept::bytes);
-        context.metrics().watch("partial_totals_own_bytes", kept::ownBytes);
-        context.metrics().watch("partial_totals_rows_spared_total", kept::sparedRows);
-        context.metrics().watch("partial_totals_rows_total", kept::allRows);
         answered = context.metrics().counter("java_answers");
         handedOver = context.metrics().counter("java_handovers");
     }
@@ -69,8 +62,10 @@ final class JavaRuns {
     }
 
     /** By the estimates of its scans, which it plans. */
-    static Size expectedSize(BoundQuery query) {
-        return sizeOf(expectedRows(query), maxRows(query));
+    Size expectedSize(CompiledQuery compiled, BoundQuery query) {
+        return sizeOf(
+                expectedRows(query),
+                LongMath.saturatedMultiply(maxRows(query), readsInPortions(compiled, query) ? PORTIONS : 1));
     }
 
     private static Size sizeOf(long rows, long maxRows) {
@@ -93,13 +88,13 @@ final class JavaRuns {
         HeldRows rows = engine.inJava(running, () -> {
             long maxRows = maxRows(query);
             long expectedRows = expectedRows(query);
-            Size expected = sizeOf(expectedRows, readsInPortions(compiled, query) ? PORTIONS * maxRows : maxRows);
+            Size expected = expectedSize(compiled, query);
             if (expected.compareTo(most) > 0) {
                 found[0] = expected;
                 return null;
             }
             running.expectRows(expectedRows);
-            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows, most)))
+            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows)))
                     .orElse(null);
             if (answer == null) {
                 handedOver.increment();
@@ -113,20 +108,24 @@ final class JavaRuns {
         return rows;
     }
 
+    private boolean mayKeepTotals(BoundQuery query) {
+        return totals.areWorthKeeping(expectedRows(query)) && query.plan().isRepeatable();
+    }
+
     private boolean readsInPortions(CompiledQuery compiled, BoundQuery query) {
         List<Scan> scans = query.scans();
-        boolean all = totals != null;
+        boolean all = mayKeepTotals(query);
         for (int i = 0; all && i < scans.size(); i++) {
             all = compiled.canReadInPortions(i) && scans.get(i) instanceof ChunkScan;
         }
         return all;
     }
 
-    private @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows, Size most) {
-        KeptTotals.Lookup earlier = totals == null || most == Size.SMALL || !query.plan().isRepeatable() ? null : new KeptTotals.Lookup(totals, query.sizeKey());
+    private @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows) {
+        KeptTotals.Lookup earlier = mayKeepTotals(query) ? new KeptTotals.Lookup(totals, query.sizeKey()) : null;
         try {
-            CompiledQuery.Result result =
-                    compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay, earlier);
+            CompiledQuery.Result result = compiled.run(
+                    query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay, earlier);
             return JavaAnswer.of(compiled.outputs(), result, MAX_RESULT_BYTES);
         } catch (TooLarge _) {
             return null;

@@ -4,12 +4,12 @@ import com.google.common.collect.Lists;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.column.Selection;
+import io.tidewater.scan.run.ChunkScan.Share;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import io.tidewater.scan.run.ChunkScan.Share;
 
 /**
  * An immutable set of rows in memory. A row is known by its place in its chunk, so two sets are compared by their bits alone.
@@ -69,14 +69,18 @@ public final class ChunkRows {
     public ChunkRows matching(int column, List<ChunkRows> sources, int sourceColumn) {
         Column own = output.get(column);
         List<Column> theirs = sources.getFirst().output;
-        List<Share> found = sources.stream().flatMap(source -> source.shares.stream()).toList();
+        List<Share> found =
+                sources.stream().flatMap(source -> source.shares.stream()).toList();
         if (found.isEmpty()) {
             return new ChunkRows(List.of(), output);
         }
         return ChunkScan.over(found, theirs)
                 .values(theirs.get(sourceColumn))
-                .filter(_ -> StatementScans.compareAlike(own.type(), theirs.get(sourceColumn).type()))
-                .map(values -> ChunkScan.over(shares, output).narrowed(new Predicate.Within(own, values)).detached())
+                .filter(_ -> StatementScans.compareAlike(
+                        own.type(), theirs.get(sourceColumn).type()))
+                .map(values -> ChunkScan.over(shares, output)
+                        .narrowed(new Predicate.Within(own, values))
+                        .detached())
                 .orElse(this);
     }
 }

@@ -119,9 +119,15 @@ public final class ChunkScan implements TableScan {
     }
 
     static ChunkScan over(List<Share> shares, List<Column> output) {
-        return new ChunkScan(shares, output, new Source(List.of(), () -> {
-            throw new IllegalStateException("Detached rows belong to no table");
-        }), Cancellation.NONE, 0, 0);
+        return new ChunkScan(
+                shares,
+                output,
+                new Source(List.of(), () -> {
+                    throw new IllegalStateException("Detached rows belong to no table");
+                }),
+                Cancellation.NONE,
+                0,
+                0);
     }
 
     /** Whether it yields most rows of the other's tenants, so that its values would hardly narrow the other. */
