@@ -9,7 +9,6 @@ import io.tidewater.base.Metrics;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.plan.PlanKey;
-import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
 import io.tidewater.objects.ObjectStore;
@@ -56,7 +55,6 @@ public final class MaintainedQueries implements AutoCloseable {
     final Environment environment;
     final Policy policy;
     final ShapeBudget budget;
-    private final KeptTotals totals;
     final LongAdder queries = new LongAdder();
     /** A statement lasts for as long as a plan has it, or one of its shapes runs. */
     private final Cache<Meaning, Statement> statements =
@@ -88,12 +86,7 @@ public final class MaintainedQueries implements AutoCloseable {
         this.environment = environment;
         this.policy = policy;
         budget = new ShapeBudget(policy.memoryBytes(), policy.cores());
-        totals = new KeptTotals(policy.memoryBytes() / 2, policy.rowsForKeptTotals());
         STARTER.prestartCoreThread();
-    }
-
-    public KeptTotals keptTotals() {
-        return totals;
     }
 
     public Policy policy() {
@@ -137,8 +130,6 @@ public final class MaintainedQueries implements AutoCloseable {
     }
 
     public void register(Metrics metrics) {
-        metrics.watch("kept_totals_bytes", totals::bytes);
-        metrics.watch("kept_totals_rows_spared_total", totals::sparedRows);
         metrics.watch("maintained_shapes", running::size);
         metrics.watch(
                 "maintained_bytes",

@@ -13,7 +13,6 @@ import java.time.Duration;
  * @param commonGap a shape is common if at least one in so many of the node's queries is a run of it
  * @param credit how far a shape's upkeep may exceed what it saves before it is dropped
  * @param checkPause the least time between two answers that are also computed the plain way
- * @param rowsForKeptTotals a grouping of so many rows keeps its totals for its next run
  */
 public record Policy(
         long memoryBytes,
@@ -24,8 +23,7 @@ public record Policy(
         int commonGap,
         Duration credit,
         Duration checkPause,
-        Builds builds,
-        long rowsForKeptTotals) {
+        Builds builds) {
     /**
      * @param longRows a build of more rows waits for others like it, gives way to an index, and is stored
      * @param threads the most that one build uses
@@ -58,7 +56,6 @@ public record Policy(
                 Duration.ofSeconds(5),
                 // Scans that came more often would be taken for a habit, and every new file be prepared for them.
                 Duration.ofSeconds(15),
-                Builds.USUAL,
-                20_000);
+                Builds.USUAL);
     }
 }

@@ -21,8 +21,7 @@ class AccountTest {
                     100,
                     Duration.ofSeconds(5),
                     Duration.ZERO,
-                    Policy.Builds.USUAL,
-                    1),
+                    Policy.Builds.USUAL),
             () -> queries);
     private long now;
 

@@ -49,8 +49,7 @@ class FailingTotalsTest {
                 0,
                 Duration.ZERO,
                 Duration.ZERO,
-                Policy.Builds.USUAL,
-                1);
+                Policy.Builds.USUAL);
         try (MirrorFollower mirror = history.follower();
                 var node = new ShapedNode(
                         dir, mirror, new MemoryStore(), maintained ? ShapedNode.EAGER : never, Environment.SYSTEM);

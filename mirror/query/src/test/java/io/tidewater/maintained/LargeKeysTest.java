@@ -115,7 +115,6 @@ class LargeKeysTest {
                 0,
                 EAGER.credit(),
                 Duration.ofDays(1),
-                EAGER.builds(),
-                Long.MAX_VALUE);
+                EAGER.builds());
     }
 }

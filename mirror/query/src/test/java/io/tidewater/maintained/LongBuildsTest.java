@@ -276,7 +276,6 @@ class LongBuildsTest {
                 Integer.MAX_VALUE,
                 Duration.ofDays(1),
                 Duration.ZERO,
-                PIECEMEAL,
-                1);
+                PIECEMEAL);
     }
 }

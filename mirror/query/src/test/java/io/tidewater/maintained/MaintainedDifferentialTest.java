@@ -3,13 +3,11 @@ package io.tidewater.maintained;
 import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.base.Environment;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.MirrorFollower;
 import io.tidewater.follow.ShopHistory;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.MemoryStore;
-import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -17,11 +15,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,27 +26,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Random shapes, and kept totals, under random changes. Each answer is compared with PostgreSQL's, and most with a scan's too. */
+/** Random shapes under random changes. Each answer is compared with PostgreSQL's, and most with a scan's too. */
 @Slow
 class MaintainedDifferentialTest {
     private static final int PANELS = 12;
     private static final int ROUNDS = Integer.getInteger("rounds", 40);
-
-    /** Each takes an account and a time. */
-    private static final List<String> GROUPINGS = Stream.of(
-                    "SELECT o.status, count(*), sum(amount), avg(qty::float8), bool_or(rush) FROM orders o %s GROUP BY 1 ORDER BY 1",
-                    "SELECT count(*), sum(amount / 8) FILTER (WHERE rush), min(status), sum(DISTINCT qty) FILTER (WHERE NOT rush) FROM orders o %s",
-                    "SELECT o.rush, sum(l.price), count(DISTINCT l.n) FROM orders o JOIN lines l ON l.order_id = o.id %s GROUP BY 1 ORDER BY 1",
-                    "SELECT l.n, count(*), sum(l.price) FROM orders o LEFT JOIN lines l ON l.order_id = o.id AND l.price > o.qty %s GROUP BY 1 ORDER BY 1",
-                    """
-        SELECT n.score, count(*), sum(o.qty) FROM orders o JOIN lines l ON l.order_id = o.id
-        LEFT JOIN (SELECT order_id, n, score + 1 AS score FROM notes WHERE score > 0) n ON n.order_id = l.order_id AND n.n = l.n
-        %s GROUP BY 1 ORDER BY 1""",
-                    "SELECT count(*) FROM orders o LEFT JOIN notes n ON n.order_id = o.id %s AND n.n IS NULL",
-                    "SELECT o.at::date, sum(o.at - o.due) FROM orders o %s GROUP BY 1 ORDER BY 1",
-                    "SELECT sum(100 / qty) FROM orders o %s")
-            .map(sql -> sql.formatted("WHERE o.account = ?::int AND o.at > ?::timestamptz"))
-            .toList();
 
     private static TestPostgres postgres;
 
@@ -95,10 +74,10 @@ class MaintainedDifferentialTest {
                 applied.catchUp();
                 for (RandomPanel panel : panels) {
                     for (int run = 0; run < 4; run++) {
-                        live.compare(panel.sql, panel.parameters());
+                        live.compare(panel, panel.parameters());
                     }
-                    live.compareInBlock(panel.sql, panel.parameters());
-                    applied.compare(panel.sql, panel.parameters());
+                    live.compareInBlock(panel, panel.parameters());
+                    applied.compare(panel, panel.parameters());
                 }
                 if (random.nextInt(3) == 0) {
                     live.beginBlock();
@@ -107,7 +86,7 @@ class MaintainedDifferentialTest {
             for (RandomPanel panel : panels) {
                 long before = node.hits();
                 Eventually.until("it is answered from its shape: " + panel.sql, () -> {
-                    return live.compare(panel.sql, panel.parameters()) || node.hits() > before;
+                    return live.compare(panel, panel.parameters()) || node.hits() > before;
                 });
             }
             assertThat(node.shapes.problems()).isEmpty();
@@ -122,52 +101,6 @@ class MaintainedDifferentialTest {
                             + node.shapes.reports().stream()
                                     .mapToLong(KeptShape.Report::misses)
                                     .sum());
-        }
-    }
-
-    @ParameterizedTest(name = "seed {0}")
-    @MethodSource("seeds")
-    void totalsThatAreKeptFromRunToRunArePostgresqls(long seed, @TempDir Path dir) throws SQLException {
-        var random = new Random(seed * 7919 + 2);
-        var history = new ShopHistory(random, 2400);
-        try (MirrorFollower mirror = history.follower();
-                var node = new ShapedNode(
-                        dir, mirror, new MemoryStore(), ShapedNode.ONLY_KEPT_TOTALS, Environment.SYSTEM);
-                var live = new Pair(node, history, Database.LIVE)) {
-            QueryExecutor.JAVA.chosenIn(live.mirror);
-            QueryExecutor.JAVA.chosenIn(live.mirrorBlock);
-            Set<String> corrected = new HashSet<>();
-            for (int round = 0; round < ROUNDS / 2; round++) {
-                history.advance();
-                live.catchUp();
-                // Only a column that is searched for many values gets slices.
-                for (int account = 100; account < 140; account++) {
-                    outcome(live.mirror, "SELECT qty FROM orders WHERE account = ?::int", List.of(account));
-                }
-                String zone = "SET TimeZone = '%s'".formatted(round % 5 == 4 ? "Asia/Tokyo" : "UTC");
-                outcome(live.mirror, zone, List.of());
-                outcome(live.source, zone, List.of());
-                for (String sql : GROUPINGS) {
-                    for (int account = 0; account < 4; account++) {
-                        long spared = node.shapes.keptTotals().sparedRows();
-                        List<Object> parameters = List.of(
-                                account, Instant.ofEpochSecond(60 * (history.minute() - 100 - random.nextInt(40))));
-                        live.compare(sql, parameters);
-                        if (node.shapes.keptTotals().sparedRows() > spared) {
-                            corrected.add(sql);
-                        }
-                        if (account == 0) {
-                            live.compareInBlock(sql, parameters);
-                        }
-                    }
-                }
-                if (random.nextBoolean()) {
-                    live.beginBlock();
-                }
-            }
-            assertThat(corrected)
-                    .as("those that started from the totals of an earlier position")
-                    .containsAll(GROUPINGS);
         }
     }
 
@@ -208,12 +141,12 @@ class MaintainedDifferentialTest {
         }
 
         /** Returns whether both failed. */
-        boolean compare(String sql, List<Object> parameters) {
-            return compare(mirror, source, sql, parameters);
+        boolean compare(RandomPanel panel, List<Object> parameters) {
+            return compare(mirror, source, panel, parameters);
         }
 
-        void compareInBlock(String sql, List<Object> parameters) {
-            if (inBlock && compare(mirrorBlock, sourceBlock, sql, parameters)) {
+        void compareInBlock(RandomPanel panel, List<Object> parameters) {
+            if (inBlock && compare(mirrorBlock, sourceBlock, panel, parameters)) {
                 endBlock();
             }
         }
@@ -235,10 +168,10 @@ class MaintainedDifferentialTest {
             assertThat(outcome(sourceBlock, sql, List.of())).isEmpty();
         }
 
-        private boolean compare(Connection ours, Connection theirs, String sql, List<Object> parameters) {
-            List<String> expected = outcome(theirs, sql, parameters);
-            assertThat(outcome(ours, sql, parameters))
-                    .as("%s at %d: %s with %s", database, position, sql, parameters)
+        private boolean compare(Connection ours, Connection theirs, RandomPanel panel, List<Object> parameters) {
+            List<String> expected = outcome(theirs, panel.sql, parameters);
+            assertThat(outcome(ours, panel.sql, parameters))
+                    .as("%s at %d: %s with %s", database, position, panel.sql, parameters)
                     .isEqualTo(expected);
             return expected.stream().anyMatch(row -> row.startsWith("ERROR"));
         }

@@ -281,8 +281,7 @@ class MaintainedQueriesTest {
                         EAGER.commonGap(),
                         EAGER.credit(),
                         Duration.ZERO,
-                        EAGER.builds(),
-                        1));
+                        EAGER.builds()));
 
         for (int run = 0; run < 4; run++) {
             outcome(live, BY_ACCOUNT, List.of(run));
@@ -421,8 +420,7 @@ class MaintainedQueriesTest {
                 EAGER.commonGap(),
                 credit,
                 Duration.ZERO,
-                EAGER.builds(),
-                1);
+                EAGER.builds());
     }
 
     private void runUntilHit(String sql) {

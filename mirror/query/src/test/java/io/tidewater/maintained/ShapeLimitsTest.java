@@ -52,8 +52,7 @@ class ShapeLimitsTest {
                 EAGER.commonGap(),
                 EAGER.credit(),
                 Duration.ofDays(1),
-                EAGER.builds(),
-                1);
+                EAGER.builds());
         node = new ShapedNode(dir, follower, new MemoryStore(), policy, Environment.SYSTEM);
         live = node.connect("live");
     }

@@ -37,18 +37,6 @@ final class ShapedNode implements AutoCloseable {
 
     static final Policy EAGER = eager(Policy.Builds.USUAL);
 
-    static final Policy ONLY_KEPT_TOTALS = new Policy(
-            1L << 30,
-            0,
-            Integer.MAX_VALUE,
-            Duration.ZERO,
-            Duration.ZERO,
-            0,
-            Duration.ZERO,
-            Duration.ZERO,
-            Policy.Builds.USUAL,
-            1);
-
     final MaintainedQueries shapes;
     private final QueryEngine engine;
     private final PgServer server;
@@ -63,8 +51,7 @@ final class ShapedNode implements AutoCloseable {
                 Integer.MAX_VALUE,
                 Duration.ofDays(1),
                 Duration.ZERO,
-                builds,
-                1);
+                builds);
     }
 
     ShapedNode(Path dir, Mirror mirror, ObjectStore checkpoints, Policy policy, Environment clock) {

@@ -7,13 +7,11 @@ import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.LastSteps;
-import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Scan;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +45,6 @@ public final class CompiledQuery {
     private final Slot[] outputs;
     private final List<Operand> operands;
     private final int places;
-    private final Set<Integer> portionedScans;
 
     /** @param given stands in the query for the rows that each run is given, if it is given any */
     private CompiledQuery(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given) {
@@ -60,7 +57,6 @@ public final class CompiledQuery {
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
-        portionedScans = compiler.portionedScans();
     }
 
     /** @throws NotCompilable if it has a part that only DuckDB can run */
@@ -90,11 +86,6 @@ public final class CompiledQuery {
         }
     }
 
-    /** Whether a grouping that can {@linkplain KeptTotals keep its totals} reads the scan. It then never holds all of its rows at once. */
-    public boolean canReadInPortions(int scan) {
-        return portionedScans.contains(scan);
-    }
-
     public List<Slot> outputs() {
         return Arrays.asList(outputs);
     }
@@ -108,19 +99,7 @@ public final class CompiledQuery {
      *     Also if it takes a quarter of the memory for statements.
      */
     public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps) {
-        return run(evaluator, scans, maxRows, betweenSteps, null);
-    }
-
-    /** The same, with the totals of earlier runs for its groupings to start from. */
-    public Result run(
-            Evaluator evaluator,
-            IntFunction<Scan> scans,
-            long maxRows,
-            Runnable betweenSteps,
-            KeptTotals.@Nullable Lookup totals) {
-        var run = new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places);
-        run.useTotals(totals);
-        return run(run, RowSet.ONE_ROW);
+        return run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW);
     }
 
     private Result run(QueryRun run, RowSet given) {

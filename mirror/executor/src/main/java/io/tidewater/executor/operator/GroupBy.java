@@ -9,8 +9,6 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.aggregate.Aggregates;
 import io.tidewater.executor.key.Groups;
-import io.tidewater.executor.partial.KeptTotals;
-import io.tidewater.executor.partial.PartialGrouping;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
@@ -30,7 +28,6 @@ final class GroupBy implements Operator {
     private final boolean correlated;
     private final List<Formula> keys;
     private final Aggregates aggregates;
-    private final @Nullable PartialGrouping partial;
     private final List<GroupingSet> sets;
     /** Of the keys, the aggregates and the marks. */
     private final Slot[] slots;
@@ -48,20 +45,8 @@ final class GroupBy implements Operator {
         List<Plan.Projection> totals =
                 calls.stream().filter(call -> !isMark(call)).toList();
         keys = compiler.formulas(Lists.transform(grouping.keys(), Plan.Projection::value));
-        List<Aggregate> functions =
-                totals.stream().map(call -> (Aggregate) call.value()).toList();
-        aggregates = Aggregates.compile(functions, compiler::expression);
-        partial = correlated || !marks.isEmpty()
-                ? null
-                : PartialGrouping.of(
-                                grouping,
-                                functions,
-                                compiler::expression,
-                                scan -> ((TableRead) compiler.step(scan)).source())
-                        .orElse(null);
-        if (partial != null) {
-            compiler.notePortioned(partial.scans());
-        }
+        aggregates = Aggregates.compile(
+                totals.stream().map(call -> (Aggregate) call.value()).toList(), compiler::expression);
         List<Slot> keySlots = Lists.transform(grouping.keys(), Plan.Projection::slot);
         sets = grouping.sets().stream()
                 .map(set -> new GroupingSet(
@@ -88,13 +73,6 @@ final class GroupBy implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
-        KeptTotals.Lookup earlier = run.totals();
-        PartialGrouping.Result kept =
-                partial == null || earlier == null ? null : partial.run(earlier, new InputInPortions(input, run));
-        if (kept != null) {
-            run.handle(kept.size());
-            return RowSet.of(kept.size(), slots, kept.columns().toArray(Vector[]::new));
-        }
         RowSet rows = input.run(run, outer, null);
         List<Vector> values = Formula.evaluate(keys, rows, run);
         List<RowSet> parts = new ArrayList<>(sets.size());

@@ -25,7 +25,6 @@ import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +54,6 @@ final class PlanCompiler {
     private final IdentityHashMap<Plan, List<Projection>> subqueries = new IdentityHashMap<>();
     private final Map<CommonTable, Operator> commonTables = new HashMap<>();
     private final Map<CommonTable, OpenRecursion> recursions = new HashMap<>();
-    private final Set<Integer> portionedScans = new HashSet<>();
     /** The first belong to the scans. */
     private int places;
     /** How many correlated steps lie around the one at hand. */
@@ -90,14 +88,6 @@ final class PlanCompiler {
     /** How many things a run {@linkplain QueryRun#keep keeps}. */
     int places() {
         return places;
-    }
-
-    void notePortioned(List<Integer> indexes) {
-        portionedScans.addAll(indexes);
-    }
-
-    Set<Integer> portionedScans() {
-        return Set.copyOf(portionedScans);
     }
 
     void replace(Plan step, Operator rows) {

@@ -4,7 +4,6 @@ import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.executor.expression.Evaluation;
-import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.scan.Scan;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -23,7 +22,6 @@ final class QueryRun extends Evaluation {
     private final Runnable betweenSteps;
     private final @Nullable Object[] kept;
     private final long maxBytes = Work.heldBytes() + MemoryAccount.STATEMENTS.limitBytes() / 4;
-    private KeptTotals.@Nullable Lookup totals;
     private long scanned;
     private long handled;
     private boolean partedTies;
@@ -41,19 +39,6 @@ final class QueryRun extends Evaluation {
         this.maxRows = Math.min(maxRows, Integer.MAX_VALUE / STEPS);
         this.betweenSteps = betweenSteps;
         kept = new Object[places];
-    }
-
-    /** A run of the same query that starts afresh, on other rows, and never gives way. */
-    QueryRun over(IntFunction<Scan> others) {
-        return new QueryRun(evaluator(), operands, others, maxRows, () -> {}, kept.length);
-    }
-
-    void useTotals(KeptTotals.@Nullable Lookup earlier) {
-        totals = earlier;
-    }
-
-    KeptTotals.@Nullable Lookup totals() {
-        return totals;
     }
 
     Operand operand(int column) {

@@ -3,16 +3,13 @@ package io.tidewater.executor.operator;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.ColumnGroup.Access;
-import io.tidewater.executor.partial.ScanColumns;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.StoredColumns;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one of the statement's scans, which is read once however often the step runs. */
@@ -35,14 +32,6 @@ final class TableRead implements Operator {
         this.scan = scan;
         this.slots = slots;
         this.columns = columns;
-    }
-
-    ScanColumns source() {
-        Map<Slot, Integer> places = new HashMap<>();
-        for (int i = 0; i < slots.length; i++) {
-            places.put(slots[i], columns[i]);
-        }
-        return new ScanColumns(scan, places);
     }
 
     @Override

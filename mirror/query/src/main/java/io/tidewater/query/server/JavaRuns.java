@@ -11,12 +11,9 @@ import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.operator.TooLarge;
-import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
 import io.tidewater.scan.Scan;
-import io.tidewater.scan.run.ChunkScan;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +26,11 @@ final class JavaRuns {
     /** As in DuckDB's quick lane. A larger result is better streamed. */
     private static final long MAX_RESULT_BYTES = 2 << 20;
 
-    /** A run that reads in portions may scan so many times the rows. */
-    private static final int PORTIONS = 4;
-
     private final QueryEngine engine;
-    private final KeptTotals totals;
     private final Counter answered;
     private final Counter handedOver;
 
-    JavaRuns(NodeContext context, QueryEngine engine, KeptTotals totals) {
-        this.totals = totals;
+    JavaRuns(NodeContext context, QueryEngine engine) {
         this.engine = engine;
         answered = context.metrics().counter("java_answers");
         handedOver = context.metrics().counter("java_handovers");
@@ -62,10 +54,8 @@ final class JavaRuns {
     }
 
     /** By the estimates of its scans, which it plans. */
-    Size expectedSize(CompiledQuery compiled, BoundQuery query) {
-        return sizeOf(
-                expectedRows(query),
-                LongMath.saturatedMultiply(maxRows(query), readsInPortions(compiled, query) ? PORTIONS : 1));
+    static Size expectedSize(BoundQuery query) {
+        return sizeOf(expectedRows(query), maxRows(query));
     }
 
     private static Size sizeOf(long rows, long maxRows) {
@@ -88,7 +78,7 @@ final class JavaRuns {
         HeldRows rows = engine.inJava(running, () -> {
             long maxRows = maxRows(query);
             long expectedRows = expectedRows(query);
-            Size expected = expectedSize(compiled, query);
+            Size expected = sizeOf(expectedRows, maxRows);
             if (expected.compareTo(most) > 0) {
                 found[0] = expected;
                 return null;
@@ -108,24 +98,10 @@ final class JavaRuns {
         return rows;
     }
 
-    private boolean mayKeepTotals(BoundQuery query) {
-        return totals.areWorthKeeping(expectedRows(query)) && query.plan().isRepeatable();
-    }
-
-    private boolean readsInPortions(CompiledQuery compiled, BoundQuery query) {
-        List<Scan> scans = query.scans();
-        boolean all = mayKeepTotals(query);
-        for (int i = 0; all && i < scans.size(); i++) {
-            all = compiled.canReadInPortions(i) && scans.get(i) instanceof ChunkScan;
-        }
-        return all;
-    }
-
-    private @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows) {
-        KeptTotals.Lookup earlier = mayKeepTotals(query) ? new KeptTotals.Lookup(totals, query.sizeKey()) : null;
+    private static @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows) {
         try {
-            CompiledQuery.Result result = compiled.run(
-                    query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay, earlier);
+            CompiledQuery.Result result =
+                    compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay);
             return JavaAnswer.of(compiled.outputs(), result, MAX_RESULT_BYTES);
         } catch (TooLarge _) {
             return null;

@@ -18,7 +18,6 @@ import io.tidewater.dialect.shape.ShapedParts;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.engine.Answer;
 import io.tidewater.engine.QueryEngine;
-import io.tidewater.executor.partial.KeptTotals;
 import io.tidewater.follow.Database;
 import io.tidewater.maintained.KeptShape;
 import io.tidewater.maintained.MaintainedQueries;
@@ -82,10 +81,6 @@ final class MaintainedAnswers {
                     .with("upkeep_seconds", shape.upkeep().toNanos() / 1e9)
                     .with("scan_seconds", shape.plainRun().toNanos() / 1e9);
         }
-    }
-
-    KeptTotals keptTotals() {
-        return shapes.keptTotals();
     }
 
     void noteQuery() {

@@ -43,7 +43,7 @@ final class Router {
     Router(NodeContext context, QueryEngine engine, MaintainedAnswers maintained, SpreadScans scans) {
         this.engine = engine;
         this.maintained = maintained;
-        java = new JavaRuns(context, engine, maintained.keptTotals());
+        java = new JavaRuns(context, engine);
         spread = new SpreadTotals(context, scans, engine);
         duckDbRuns = context.metrics().counter("duckdb_runs");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
@@ -129,9 +129,7 @@ final class Router {
     /** Of a run now. It plans the query's scans, and counts as no run itself. */
     Description describe(BoundQuery query) {
         Placement placement = engine.place(query.job(false), query.running());
-        Size size = JavaRuns.compiled(query)
-                .map(compiled -> java.expectedSize(compiled, query))
-                .orElse(Size.LARGE);
+        Size size = JavaRuns.compiled(query).isPresent() ? JavaRuns.expectedSize(query) : Size.LARGE;
         if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
             return new Description(
                     "Java", Statement.Verdict.no("its rows are few").text());

@@ -90,10 +90,6 @@ public final class Selection {
         }
     }
 
-    public void removeAll(Selection other) {
-        remove(other.words);
-    }
-
     public void retain(Selection other) {
         retain(other.words);
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A scan of rows that lie in memory. They are found when it is made, so it knows their number. */
 public final class ChunkScan implements TableScan {
     /** @param selection absent if it is all of the chunk's live rows */
-    record Share(Chunk chunk, @Nullable Selection selection, int rows) {
+    private record Share(Chunk chunk, @Nullable Selection selection, int rows) {
         Selection copyOfSelection() {
             return selection == null ? chunk.live() : selection.copy();
         }
@@ -111,23 +111,6 @@ public final class ChunkScan implements TableScan {
             addPassing(share, term, term.verdict(share.chunk), passing);
         }
         return new ChunkScan(passing, output, source, cancellation, rowsHeld, rowsRead);
-    }
-
-    /** Its rows, without anything that ties them to the statement or its snapshot. */
-    public ChunkRows detached() {
-        return new ChunkRows(shares, output);
-    }
-
-    static ChunkScan over(List<Share> shares, List<Column> output) {
-        return new ChunkScan(
-                shares,
-                output,
-                new Source(List.of(), () -> {
-                    throw new IllegalStateException("Detached rows belong to no table");
-                }),
-                Cancellation.NONE,
-                0,
-                0);
     }
 
     /** Whether it yields most rows of the other's tenants, so that its values would hardly narrow the other. */
