@@ -49,7 +49,7 @@ A `Fragment` of a plan and its splits was left out. The one thing that travels t
 | A run's cost | Its time, or its thread's processor time plus its time in a worker | The second. A worker's threads are shared, so only time can be measured there, and the lanes bound how far that inflates. |
 | Size before a build | A formula, a sample, or the build itself | The formula is right only for windows: groups may be ten or ten million. So it is capped at an eighth of the memory, few builds start together, and a dropped shape's true size counts for 10 minutes. |
 | Size after a drop | Bytes for each row, or bytes | Bytes for each row came first. A shape that was built on an empty window would then have been ruled out for good. |
-| Upkeep | Always below the scans' cost, or only once it adds up | Only then. On an idle node a shape that loses processor time still answers sooner. |
+| Upkeep | Always below the scans' cost, or only once it adds up | Only then. On an idle node a shape that loses processor time still answers sooner. [Later](large-tenants.md) that was left to common shapes alone. |
 | Finding a shape after DDL | By its SQL and constants, or by the whole plan | The plan, as a `PlanKey`. DuckDB's SQL lacks the conditions that scans test, and a view or a policy can change those under the same text. |
 
 One run of each release, side by side, on 428 templates at 4M rows, 100 queries and 1,000 commits a second, with 8 cores and a heap of 3 GB for the node:
