@@ -5,6 +5,7 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
@@ -71,17 +72,15 @@ final class RandomIndexes {
                             || id == indexed.id()
                             || table.schema().keyColumnIds().contains(id))
                     .toList();
+            OptionalInt order = table.schema().columns().stream()
+                    .filter(column -> column.type().kind() == ColumnType.Kind.TIMESTAMPTZ)
+                    .mapToInt(Column::id)
+                    .filter(id -> id != indexed.id() && held.contains(id) && random.nextBoolean())
+                    .findFirst();
             long id = mirror.state().version().next().value();
             mirror.commit(List.of(new Change.IndexDefined(
                     table.id(),
-                    new IndexDefinition(
-                            id,
-                            indexed.id(),
-                            ancestors,
-                            OptionalInt.empty(),
-                            held,
-                            IndexDefinition.Origin.COMMAND,
-                            0))));
+                    new IndexDefinition(id, indexed.id(), ancestors, order, held, IndexDefinition.Origin.COMMAND, 0))));
         }
     }
 

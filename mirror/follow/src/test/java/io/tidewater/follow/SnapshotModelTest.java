@@ -67,7 +67,7 @@ class SnapshotModelTest {
         Set<String> used = new TreeSet<>();
         seeds().forEach(seed -> used.addAll(new Run(seed, 60, 8).playIndexed(80)));
         used.addAll(new Run(1, 6_000, 12_000).playIndexed(12));
-        assertThat(used).containsExactly("covering", "index", "slice");
+        assertThat(used).containsExactly("covering", "covering, kept", "index", "index, kept", "slice");
     }
 
     private static final class Run {
@@ -222,7 +222,10 @@ class SnapshotModelTest {
                 var request = new ScanRequest(table.id(), feed, Scans.ids(output), filter, null, List.of());
                 Scan scan = snapshot.scan(List.of(request), Cancellation.NONE).getFirst();
                 assertSame(Scans.rows(scan), source.passing(filter), output, request);
-                scan.counts().index().ifPresent(index -> indexKindsUsed.add(index.substring(0, index.indexOf(' '))));
+                scan.counts()
+                        .index()
+                        .ifPresent(index -> indexKindsUsed.add(index.substring(0, index.indexOf(' '))
+                                + (index.endsWith("kept as a slice") ? ", kept" : "")));
             }
             checkLookups(snapshot, source);
             checkSplits(snapshot, source);

@@ -158,7 +158,9 @@ public final class Analysts {
         ScanRequest request = new ScanRequest(
                 table.id(), feed, Lists.transform(columns, Column::id), condition.filter(), null, List.of());
         Scan scan = snapshot.scan(List.of(request), Cancellation.NONE).getFirst();
-        indexedScans += scan.counts().index().orElse("").contains("index on") ? 1 : 0;
+        String route = scan.counts().index().orElse("");
+        // A slice goes on naming the index that it was loaded from.
+        indexedScans += route.contains("index on") && !route.endsWith("kept as a slice") ? 1 : 0;
         List<List<Optional<Value>>> rows = rowsOf(scan);
         return () -> Promise.requireSameRows(
                 rows,
