@@ -71,9 +71,7 @@ class LargeKeysTest {
             })
     void aShapeHoldsTheLargeKeysThatPaidForItAndAllKeysGetRightAnswers(String sql) {
         Eventually.until("there is a shape for the accounts that ask, and not for another", () -> {
-            for (int run = 0; run < 20; run++) {
-                compare(sql, emptyAccount++);
-            }
+            askForEmptyAccounts(sql, 20);
             for (int run = 0; run < 30; run++) {
                 compare(sql, run % 3);
             }
@@ -84,6 +82,10 @@ class LargeKeysTest {
             history.advanceRows();
             for (int account = 0; account < ACCOUNTS; account++) {
                 compare(sql, account);
+                if (round == 0) {
+                    // So many new large keys in a row would make the shape go for one of all keys.
+                    askForEmptyAccounts(sql, 4);
+                }
             }
         }
 
@@ -93,6 +95,12 @@ class LargeKeysTest {
             return shaped.hits() > hits;
         });
         assertThat(shaped.shapes.problems()).isEmpty();
+    }
+
+    private void askForEmptyAccounts(String sql, int count) {
+        for (int run = 0; run < count; run++) {
+            compare(sql, emptyAccount++);
+        }
     }
 
     private void compare(String sql, int account) {
