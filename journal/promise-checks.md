@@ -427,3 +427,39 @@ SQLite replays the commits with the policies written out, and a second slot says
 | Held | B1 to B6, D1 to D5, D13, D17 to D20, D23, D24, D34, D35, D95, D96 |
 | In part | B7, D31: pending rows, not the backlog or PostgreSQL's guard. B10: answers, not counts of files. D6 to D9: recovery, not times, and no power cut. D36, D39: the recorders' changes and faults. D37: large values and keyless tables. D52: PyIceberg. D93, D94, D99: `--as-source` and the recorder's 13 statements, with no column privileges, cursors or indexes. D97: within 8 s of commits. D98: one failing expression. D100: no read from before an expired entry, and no unrelated types. D101: restarts, not a restore of the bucket. D102: answers, not delays. |
 | Not checked | B8, B9, B11, B12, D103, and the other D rows |
+
+## The check of tenant runs and slices, from `b68a6623`
+
+A tester (a model) that wrote none of the code made these runs, two at a time on 32 shared cores, at a load of 120 to 320. No commit was lost or doubled, no answer was wrong, and no node ended by itself. Each failure below was the checker's.
+
+The new recorder `slices` has 60,000 orders of 200 tenants. One has 21,000, and one about 16,400. Lines are their children and parts their grandchildren, and tags join them by a text that is not unique.
+Rows move between tenants and parents in most commits. Every few seconds one commit is an upheaval: `TRUNCATE`, an update of 250,000 rows, a swap of the large tenants, or a column that is replaced or widened.
+With PostgreSQL it may also change a type, refill the tenant or a join column, cause a new copy of the lines, or truncate, drop, detach and attach a partition.
+Eight readers on each query node use `live`, `applied`, policies, blocks of up to 40 s and time-outs from 1 ms. SQLite replays the commits up to each read's position. An eighth of the statements outside blocks are `EXPLAIN`,
+and a run fails unless those name both runs and slices, for small and large tenants and for all three generations.
+
+| commit | checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|---|
+| `b68a6623` | `built-in` | 1723000 | 10 | 28,464 | 16,221 | **Failed** on one `EXPLAIN` of a feed, which got the `72000` that its query must get after a swap of names. The same record held once the rule for queries covered `EXPLAIN`. |
+| `b68a6623` | `postgres` on 18 | 1723001 | 8: kills, a wipe, a lost slot, 4 crashes of PostgreSQL | 4,718 | 3,095, and 28 feeds | Held. |
+| `b68a6623` | `slices` on 18, 18 upheavals | 172401 | 10: kills, a wipe, pauses, cuts, a store outage | 2,678 | 5,261 | **Failed** on 70 prepared statements that got `0A000` after a change of type. PostgreSQL refuses 59 of them too, and the manual names the others. The same record held with that rule. |
+| `b68a6623` | `slices`, built-in, `tables.retention = 8s`, 11 upheavals | 172402 | 10: the same, and `pause apply` | 1,598 | 8,916 | **Failed** on 87 such errors, and then held. One check of this record hung in the checker's own pool of processes. |
+| `0a5c390c` | `slices` on 15, S3's latency, caches of 32 and 4 MB, no shapes or reused answers | 173103 | 13: 4 store outages, pauses, cuts, `pause apply` twice | 4,435 | 14,086 | Held. 225 answers came in blocks older than the overlay's 30 s. |
+| `0a5c390c` | `slices`, built-in, DuckDB only, `tables.retention = 4s`, small caches | 173104 | 13: 3 store outages, pauses past the retention, cuts, `pause apply` | 3,170 | 12,020 | Held. Each of 83 `72000` came after the retention. |
+| `0a5c390c` | `tenants` on 15 | 1737002 | 17: 3 lost slots, 2 crashes of PostgreSQL, cuts, pauses, an old disk | 6,292 | 8,302 | Held. 5 planted faults were found. |
+
+| scenario | result |
+|---|---|
+| A column that four indexes hold is excluded, with `tables.purge_within = 24s` | No slice served it, and no object had its values 23 s later. |
+| Text grows to 4 kB, 100 kB, 200 kB and 5 MB, with 256 MB for apply | Right answers, and no node ended. But the runs then covered only 12 of 30,000 orders and 4,135 of 30,000 lines. The manual names that limit. |
+| 9 or 69 queries wait for one cold slice while the store is paused, for 6 or 25 s | Each time-out came within 0.4 s, that of the loading query too. The others were answered afterwards, none with `53000`. A warm tenant was answered meanwhile. |
+| Tenants and join columns of 12 pairs of types, with equal values spelled differently, children without keys, and swapped names and enum labels | Right answers. Plans named no slice for `numeric` without a scale, `char(n)`, `bpchar`, `citext`, `interval` or floats. |
+| 160 connections to a node that counts one core | 10,711 right answers and 9,917 `53000`, and no other error. |
+
+The scenarios first failed three times by their own mistakes: a missing Python package, a search for runs by their objects' names, and an insert into a dropped column.
+
+| how far | promises |
+|---|---|
+| Held | B1 to B6, D1 to D5, D13, D17 to D20, D23, D24, D34, D35, D95, D96, D104 to D107 |
+| In part | B8: 250,000 rows. B9: apply paused for up to 40 s. B10: answers, not counts of files. D6 to D9: recovery, not times, and no power cut. D15: no early `72000`. D27: time-outs and hang-ups, no cancel request. D36, D39, D93, D94: the recorders' changes, faults and statements. D108: not who is refused, and without writes. D109: answers, not where a value came from. |
+| Not checked | B7, B11, B12, and the other D rows |

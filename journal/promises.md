@@ -1,6 +1,6 @@
 # What Tidewater promises
 
-This is the list that [the checks](promise-checks.md) go by. It was made at `f873adc3` (0.3.0), and extended for the manuals of `6fef4705` and `00b923ca`.
+This is the list that [the checks](promise-checks.md) go by. It was made at `f873adc3` (0.3.0), and extended for the manuals of `6fef4705`, `00b923ca` and `0a5c390c`.
 
 B rows are the basic requirements, and D rows come from the documents (`docs/NAME.md`). **Where a document narrows a requirement (N rows), the requirement wins.** A breach is a bug even if a page mentions it. A "read" is one statement, cursor or REPEATABLE READ block.
 
@@ -192,3 +192,9 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D101 | After PostgreSQL and capture both restart, positions skip all that a lost history could have used. Nothing is copied, readers of feeds go on, and `min_position` still takes an LSN. | A position twice; a write that is not waited for. | postgresql |
 | D102 | One slow or odd table stalls no other. A held table gives `55000`, and then has exactly the source's rows, with each change in its feed. | A part of its changes; a stall of all. | postgresql, capture |
 | D103 | Once anything is excluded, new tables and columns stay out until they are allowed. Only ordinary tables are mirrored. | A copy of an excluded value; a table that reads as empty. | postgresql |
+| D104 | Tenant runs and slices never change an answer: not for a parent that moves, is late or is missing, nor after `TRUNCATE`, a change of columns or a giant batch. | As B2. | indexes |
+| D105 | Runs are chosen from policies and from queries, for children and grandchildren too. A kept slice touches no file. | Scans go on; a warm tenant waits for the store. | indexes |
+| D106 | A file that is too wide for apply's heap stays out of the runs, and is scanned. | Out of memory; missing rows. | indexes |
+| D107 | A dropped or excluded column leaves the runs within `tables.purge_within`. | Its value is in an object. | operating |
+| D108 | An overloaded node refuses with `53000`, the costliest queries of the busiest tenants first. A burst or a slow store causes no refusal. | A wrong answer; a refusal on an idle node. | query-limits |
+| D109 | A value that an update leaves out is read from the source only if the log proves that it has not changed since. | A later value at an earlier position. | postgresql |

@@ -56,3 +56,9 @@ What it misses, queries ask for a few seconds later.
 ## At 2 TB
 
 A `RunPlanner.Job` is plain data, as is each load within it, so either can be posted to standbys as compactions are. It would have to carry the ancestors' files. A job covers up to 48 loads, and runs stop growing at 64 jobs.
+
+## An independent try
+
+A tester (a model) [checked runs under faults](promise-checks.md#the-check-of-tenant-runs-and-slices-from-b68a6623), and found no wrong answer. An excluded column left them in time.
+Text that grew wide after the runs were chosen took nearly all of a table out of them, and no narrower index had replaced them when the run ended.
+Readers skip files by `Lineage.firstPosition`. By a reading of the code, apply sets that only from a segment's least position, or the least of a rewrite's inputs.
