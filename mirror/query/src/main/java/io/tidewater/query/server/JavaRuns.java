@@ -14,6 +14,7 @@ import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
 import io.tidewater.scan.Scan;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ final class JavaRuns {
     private static final long SMALL_ROWS = 20_000;
     /** As in DuckDB's quick lane. A larger result is better streamed. */
     private static final long MAX_RESULT_BYTES = 2 << 20;
+
+    private static final long LATE_NANOS = Duration.ofMillis(10).toNanos();
 
     private final QueryEngine engine;
     private final Counter answered;
@@ -75,7 +78,9 @@ final class JavaRuns {
     HeldRows run(CompiledQuery compiled, BoundQuery query, Size most) {
         RunningQuery running = query.running();
         Size[] found = {Size.LARGE};
+        long[] start = new long[1];
         HeldRows rows = engine.inJava(running, () -> {
+            start[0] = System.nanoTime();
             long maxRows = maxRows(query);
             long expectedRows = expectedRows(query);
             Size expected = sizeOf(expectedRows, maxRows);
@@ -94,7 +99,11 @@ final class JavaRuns {
             }
             return answer;
         });
-        query.plan().sizes().note(query.sizeKey(), found[0]);
+        if (found[0] == Size.SMALL && System.nanoTime() - start[0] > LATE_NANOS) {
+            query.plan().sizes().noteLate(query.sizeKey());
+        } else {
+            query.plan().sizes().note(query.sizeKey(), found[0]);
+        }
         return rows;
     }
 

@@ -145,6 +145,11 @@ final class RunSizes {
         notSmall.put(key, new Known(proved, new AtomicInteger()));
     }
 
+    /** A small run has had to wait, as for the store. That is no reason for a shape, but none to leave one either. */
+    void noteLate(int key) {
+        note(key, isLikelySmall(key) ? Size.SMALL : Size.SLOW);
+    }
+
     /** Once most have not been small, it takes half as many small ones in a row to turn that around. */
     private void noteNewKey(boolean small) {
         int before = recent;

@@ -33,6 +33,20 @@ class RunSizesTest {
     }
 
     @Test
+    void smallRunsThatWaitNeitherAskForAShapeNorLeaveOne() {
+        for (int run = 0; run < 20; run++) {
+            sizes.noteLate(++nextKey);
+        }
+        assertThat(sizes.areMostKeysSmall()).isTrue();
+
+        assertThat(tryNewKeys(9, Size.SLOW)).isEqualTo(9);
+        for (int run = 0; run < 20; run++) {
+            sizes.noteLate(++nextKey);
+        }
+        assertThat(sizes.areMostKeysSmall()).isFalse();
+    }
+
+    @Test
     void aBusyLargeKeyDoesNotTakeTheOthersWithIt() {
         assertThat(tryNewKeys(20, Size.SMALL)).isEqualTo(20);
 
