@@ -27,3 +27,29 @@ A crowd's threads have a low priority, and a lock passes from one to the next on
 Unlimited refusals failed too. Clients tried again at once, and while 2,500 a second were refused, answers fell from 3,500 to 800 a second. Refusals are now limited to one for each 3 ms of processor time.
 
 In the last run the node answered 870 to 1,700 a second once the logins had ended, against 3,900 with 16 connections. So such a crowd still costs throughput. How much of that is due to the low priority on a busy machine is not known.
+
+## A pool hides the queue
+
+At 20M rows, a node that could answer 3,600 queries a second was offered 5,000 through 128 connections. It refused 0.5%, and every tenant waited 3 s.
+So the limit of 500 ms was too long for a pool. To pass 5,000 a second, its connections may be held for only 25 ms on average.
+
+| option | objection |
+|---|---|
+| A much shorter wait for all | It refuses 64 analysts who are content to take turns. |
+| Refuse when all of a user's connections are busy | The same. A full pool looks like clients that each wait for their answer. |
+| **Refuse costly queries, only on connections that mostly carry small ones** | An overload of small queries alone still queues in the client. |
+
+The first version counted only costly queries as waiting. Their number kept dipping below 32 while the pool was full, so it never acted. Small ones now count too.
+
+The figures are of one process on two cores of a busy machine, at about 3.5M rows without writers, with a quarter of the pages drawn by tenant size. It could answer about 1,300 a second.
+The steps ran in this order, once each, and the compiler may still have been at work.
+
+| offered a second | rule | CPU for each answer | refused | small tenants' p50 | p99 |
+|---|---|---|---|---|---|
+| 3,000 | off | 1.85 ms | 2.2%, and 23% timed out | 6.3 s | 10 s |
+| 3,000 | on | 1.45 ms | 3.3% | 4.9 s | 8.9 s |
+| 6,000 | on | 1.36 ms | 1.8%, and 35% timed out | 7.5 s | 10 s |
+| 1,300, once the client's queue had emptied | on | 1.56 ms | 1.2% | 5 ms | 78 ms |
+
+Lag stayed under a second. The rule held the costly queue at eight, but **it did not make waits short here**: about 95 small queries then waited for the two cores themselves.
+It should do more where large tenants take most of the time, as at 20M rows. That has not been measured.

@@ -40,6 +40,7 @@ final class Admission implements AutoCloseable {
     private final Gate heavyGate;
     private final Gate longGate;
     private final Gate streamGate;
+    private final PoolOverload pools = new PoolOverload();
     private final LongAdder refused = new LongAdder();
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
@@ -70,14 +71,16 @@ final class Admission implements AutoCloseable {
                     long now = processorNanos.getAsLong();
                     long passed = Math.max(0, now - last.getAndSet(now)) / CORES;
                     watches.forEach(watch -> refused.add(watch.advance(passed)));
+                    pools.advance(passed, longestWait);
                 },
                 0,
                 OVERLOAD_WATCH_MILLIS,
                 TimeUnit.MILLISECONDS);
+        watchdog.scheduleWithFixedDelay(pools::refuseExcess, 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     long refused() {
-        return refused.sum();
+        return refused.sum() + pools.refused();
     }
 
     /** A turn that starts among the lookups, and {@linkplain RunningQuery#giveWay gives way}. Null if the task gave that, or ran out of time. */
@@ -85,7 +88,11 @@ final class Admission implements AutoCloseable {
         try {
             return this.<@Nullable T>turn(Stage.LOOKUP, query, () -> {
                 query.beginTurns(new Turns(largeGate, limits.quickTime()));
-                return task.get();
+                T answer = task.get();
+                if (answer != null) {
+                    query.noteAnswer();
+                }
+                return answer;
             });
         } catch (RunningQuery.TrialOver _) {
             return null;
@@ -94,7 +101,7 @@ final class Admission implements AutoCloseable {
 
     /** Waits for a place, does the task under the watchdog, and turns its errors into PostgreSQL's. */
     <T extends @Nullable Object> T turn(Stage stage, RunningQuery query, Supplier<T> task) {
-        query.enter(gate(stage), stage, stage == Stage.LOOKUP ? lookupWaitingRoom : waitingRoom);
+        query.enter(gate(stage), stage, stage == Stage.LOOKUP ? lookupWaitingRoom : waitingRoom, pools);
         working.add(query);
         try {
             return task.get();

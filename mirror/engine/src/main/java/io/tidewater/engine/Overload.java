@@ -14,7 +14,7 @@ import java.time.Duration;
  * The gate lets cheap queries pass costly ones, so those are the first to reach the limit.
  */
 final class Overload {
-    private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+    static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** A refusal costs as much as a small query. If clients try again at once, unlimited refusals would take all cores. */
     private static final long NANOS_PER_REFUSAL = Duration.ofMillis(3).toNanos();
@@ -34,6 +34,10 @@ final class Overload {
         limitNanos = limit.toNanos();
     }
 
+    static boolean hasShrunk(int earlierLength, int length) {
+        return length < earlierLength * 0.9;
+    }
+
     /** Lets time pass, and returns how many queries it has refused. */
     int advance(long nanos) {
         boolean tooLong = gate.advance(nanos) > limitNanos;
@@ -43,7 +47,7 @@ final class Overload {
         doubtNanos = tooLong == overloaded ? 0 : doubtNanos + nanos;
         if (doubtNanos >= PATIENCE_NANOS) {
             doubtNanos = 0;
-            overloaded = tooLong && gate.queueLength() >= lengthAtDoubt * 0.9;
+            overloaded = tooLong && !hasShrunk(lengthAtDoubt, gate.queueLength());
         }
         return overloaded ? gate.refuseAfter(limitNanos, Math.ceilDiv(nanos * cores, NANOS_PER_REFUSAL)) : 0;
     }

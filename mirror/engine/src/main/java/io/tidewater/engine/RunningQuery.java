@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,9 @@ public final class RunningQuery implements Cancellation {
 
     private final Tenant tenant;
     private final Cancellation client;
+    private final boolean amongSmallOnes;
+    private boolean provedSmall;
+    private @Nullable PoolOverload pools;
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
     private volatile @Nullable Halt halt;
@@ -88,8 +92,16 @@ public final class RunningQuery implements Cancellation {
         this(Tenant.of(user), client);
     }
 
-    /** @param tenant whose share of the places it takes */
     public RunningQuery(Tenant tenant, Cancellation client) {
+        this(tenant, false, client);
+    }
+
+    /**
+     * @param tenant whose share of the places it takes
+     * @param amongSmallOnes whether its connection {@linkplain RecentQueries mostly carries small queries}
+     */
+    public RunningQuery(Tenant tenant, boolean amongSmallOnes, Cancellation client) {
+        this.amongSmallOnes = amongSmallOnes;
         this.tenant = tenant;
         this.client = client;
     }
@@ -147,6 +159,23 @@ public final class RunningQuery implements Cancellation {
         return turns != null && turns.isLarge();
     }
 
+    /** Its run in Java has the answer. */
+    void noteAnswer() {
+        provedSmall = !hasProvedLarge();
+    }
+
+    boolean hasProvedSmall() {
+        return provedSmall;
+    }
+
+    private void awaitPlace(int rank, Consumer<Cancellation> wait) {
+        if (amongSmallOnes) {
+            Objects.requireNonNull(pools).await(user(), rank, refusal -> wait.accept(and(refusal)));
+        } else {
+            wait.accept(this);
+        }
+    }
+
     private void queueAgain(Turns mine) {
         Gate held;
         synchronized (this) {
@@ -155,10 +184,11 @@ public final class RunningQuery implements Cancellation {
             stage = Stage.QUEUED;
         }
         if (held.equals(mine.gate)) {
-            held.giveWay(tenant, mine.rank(), mine.graceNanos(), this);
+            // Refusing it now would waste its work.
+            awaitPlace(PoolOverload.SPARED, checks -> held.giveWay(tenant, mine.rank(), mine.graceNanos(), checks));
         } else {
             held.leave(tenant);
-            mine.gate.enter(tenant, mine.rank(), mine.graceNanos(), this);
+            awaitPlace(mine.rank(), checks -> mine.gate.enter(tenant, mine.rank(), mine.graceNanos(), checks));
         }
         synchronized (this) {
             place = mine.gate;
@@ -261,9 +291,15 @@ public final class RunningQuery implements Cancellation {
         }
     }
 
-    void enter(Gate gate, Stage next, Gate waiting) {
+    void enter(Gate gate, Stage next, Gate waiting, PoolOverload watch) {
+        pools = watch;
         stage = Stage.QUEUED;
-        gate.enter(tenant, next.isInHeavyLane() ? and(this::noteSlow) : this);
+        switch (next) {
+            case QUICK -> awaitPlace(Integer.MAX_VALUE - 1, checks -> gate.enter(tenant, checks));
+            case HEAVY, LONG -> awaitPlace(Integer.MAX_VALUE, checks -> gate.enter(tenant, checks.and(this::noteSlow)));
+            case STREAMING -> gate.enter(tenant, and(this::noteSlow));
+            default -> awaitPlace(PoolOverload.SPARED, checks -> gate.enter(tenant, checks));
+        }
         synchronized (this) {
             place = gate;
             waitingRoom = waiting;

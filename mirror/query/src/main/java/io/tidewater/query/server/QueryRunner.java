@@ -10,6 +10,7 @@ import io.tidewater.engine.Answer;
 import io.tidewater.engine.AnswerRows;
 import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.RecentQueries;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.engine.Tenant;
 import io.tidewater.pgsql.PgException;
@@ -59,6 +60,7 @@ final class QueryRunner implements AutoCloseable {
     private final DescriptionGate description;
     private final SessionRights rights;
     private final Sessions.Entry activity;
+    private final RecentQueries recent = new RecentQueries();
     private Instant messageArrival = Instant.EPOCH;
     private Instant transactionStart = Instant.EPOCH;
     private long transactions;
@@ -201,7 +203,7 @@ final class QueryRunner implements AutoCloseable {
         QueryPlan expected = query.reading().translated().plan();
         Tenant tenant = tenant(expected);
         record.runs(expected.form(), tenant, parameters);
-        var running = new RunningQuery(tenant, () -> {
+        var running = new RunningQuery(tenant, recent.areMostlySmall(), () -> {
             reads.checkWanted();
             reads.checkAge(startNanos);
         });
@@ -250,6 +252,10 @@ final class QueryRunner implements AutoCloseable {
             record.failed(failure);
             record.end(0);
             throw failure;
+        } finally {
+            if (!expected.translation().scans().isEmpty()) {
+                recent.add(running);
+            }
         }
     }
 
