@@ -41,7 +41,7 @@ So the limit of 500 ms was too long for a pool. To pass 5,000 a second, its conn
 
 The first version counted only costly queries as waiting. Their number kept dipping below 32 while the pool was full, so it never acted. Small ones now count too.
 
-The figures are of one process on two cores of a busy machine, at about 3.5M rows without writers, with a quarter of the pages drawn by tenant size. It could answer about 1,300 a second.
+The figures are of one process on two cores of a busy machine, at about 5M rows without writers, with a quarter of the pages drawn by tenant size. It could answer about 1,300 a second.
 The steps ran in this order, once each, and the compiler may still have been at work.
 
 | offered a second | rule | CPU for each answer | refused | small tenants' p50 | p99 |
