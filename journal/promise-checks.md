@@ -447,6 +447,10 @@ and a run fails unless those name both runs and slices, for small and large tena
 | `0a5c390c` | `slices` on 15, S3's latency, caches of 32 and 4 MB, no shapes or reused answers | 173103 | 13: 4 store outages, pauses, cuts, `pause apply` twice | 4,435 | 14,086 | Held. 225 answers came in blocks older than the overlay's 30 s. |
 | `0a5c390c` | `slices`, built-in, DuckDB only, `tables.retention = 4s`, small caches | 173104 | 13: 3 store outages, pauses past the retention, cuts, `pause apply` | 3,170 | 12,020 | Held. Each of 83 `72000` came after the retention. |
 | `0a5c390c` | `tenants` on 15 | 1737002 | 17: 3 lost slots, 2 crashes of PostgreSQL, cuts, pauses, an old disk | 6,292 | 8,302 | Held. 5 planted faults were found. |
+| `85c4a5ed` | `slices`, built-in, `tables.retention = 8s`, a cache of 48 MB | 1747003 | 7 | 2,065 | 10,459 | Held. |
+| `85c4a5ed` | `slices` on 18 | 1747004 | 11 | 3,566 | 13,138 | Every answer was right, but it **failed** the rule on plans. Only seven showed a route for a large tenant's parts, all during faults and upheavals, and none named runs. The recorder now first asks a restarted node for plans. |
+| `85c4a5ed` | `slices`, built-in, with the same settings | 1750013 | 16 | 2,876 | 14,420 | Held. |
+| `85c4a5ed` | `slices` on 15 | 1750014 | 13 | 4,729 | 17,307 | Held. |
 
 | scenario | result |
 |---|---|

@@ -63,7 +63,7 @@ With apply stopped and a transaction of 5M lines, the slowest statement in those
 
 ## An independent try
 
-A tester (a model) compared 40,000 answers with a replay at their positions, while rows moved, tables changed and nodes failed, with both sources. None was wrong. [The runs](promise-checks.md#the-check-of-tenant-runs-and-slices-from-b68a6623) had tenants of up to 21,000 rows, so one of millions is untried.
+A tester (a model) compared 95,000 answers with a replay at their positions, while rows moved, tables changed and nodes failed, with both sources. None was wrong. [The runs](promise-checks.md#the-check-of-tenant-runs-and-slices-from-b68a6623) had tenants of up to 21,000 rows, so one of millions is untried.
 
 - A slice goes on naming the index that it was loaded from, so `SnapshotModelTest` and the simulation could have passed with no direct read of a run. They now count those apart. Runs in `SliceModelTest` had no order column, and now some have.
 - A tenant column of `char(n)`, `citext`, `interval` or `numeric` without a scale got no slice.
