@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import io.tidewater.table.schema.Column;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -217,10 +219,15 @@ class OverlappingDdlTest extends OnEachVersion {
             rig.awaitProblem("Copying public.t: waiting");
             old.createStatement().execute("TRUNCATE t");
             old.commit();
+            long truncated = rig.endOfLog();
             rig.caughtUp();
 
-            Snapshot mirror = rig.published();
-            assertThat(MirrorRig.isReadable(mirror, table(mirror, "public.t"))).isFalse();
+            // Capture may come to the description between two of its waits.
+            for (Snapshot mirror : List.of(rig.at(truncated), rig.published())) {
+                TableSchema t = table(mirror, "public.t");
+                boolean isDescribed = t.sourceColumns().stream().map(Column::name).toList().equals(List.of("id", "b", "a"));
+                assertThat(MirrorRig.isReadable(mirror, t) && !isDescribed).as("open with %s", t.sourceColumns()).isFalse();
+            }
             holder.commit();
         }
         rig.assertMirrored();
