@@ -1,12 +1,11 @@
 package io.tidewater.postgres;
 
-import io.tidewater.table.schema.Column;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
@@ -225,8 +224,11 @@ class OverlappingDdlTest extends OnEachVersion {
             // Capture may come to the description between two of its waits.
             for (Snapshot mirror : List.of(rig.at(truncated), rig.published())) {
                 TableSchema t = table(mirror, "public.t");
-                boolean isDescribed = t.sourceColumns().stream().map(Column::name).toList().equals(List.of("id", "b", "a"));
-                assertThat(MirrorRig.isReadable(mirror, t) && !isDescribed).as("open with %s", t.sourceColumns()).isFalse();
+                boolean isDescribed =
+                        t.sourceColumns().stream().map(Column::name).toList().equals(List.of("id", "b", "a"));
+                assertThat(MirrorRig.isReadable(mirror, t) && !isDescribed)
+                        .as("open with %s", t.sourceColumns())
+                        .isFalse();
             }
             holder.commit();
         }

@@ -2,6 +2,7 @@ package io.tidewater.cluster.portal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.tidewater.bench.portal.Pool;
 import io.tidewater.bench.portal.Pools;
 import io.tidewater.bench.portal.Portal;
@@ -16,7 +17,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every template of Kestrel's portal, on a small copy of its data. */
 class PortalIT {
     private static final int TENANTS = 100;
+    private static final int SMALL_TENANT = 20;
+    private static final Pattern RETURNED = Pattern.compile("returned=(\\d+)");
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final List<Template> TEMPLATES = Portal.kestrel().templates();
 
@@ -128,5 +135,60 @@ class PortalIT {
         }
         assertThat(checks.faults()).isEmpty();
         assertThat(checks.counts().get(Checks.Verdict.RIGHT)).isGreaterThan(30);
+    }
+
+    @Test
+    void aSmallTenantsScansYieldNoMoreRowsWhenTheOthersGrow() throws SQLException {
+        Instant now = Instant.now();
+        Map<String, List<Long>> before = rowsYielded(now);
+        primary.sql("""
+                CREATE TEMP VIEW copies AS
+                  SELECT *, shipment_id - n * 1e9::int8 AS id, tracking_code || n AS code
+                  FROM shipments, generate_series(1, 4) n WHERE customer_id <> %d AND shipment_id > 0;
+                INSERT INTO line_items SELECT id, line_no, sku, category, description, quantity, unit_price, amount, l.weight_kg, l.updated_at
+                  FROM copies JOIN line_items l USING (shipment_id);
+                INSERT INTO invoices SELECT id, invoice_no || n, i.customer_id, terms, subtotal, tax, total, issued_at, due_at, i.updated_at
+                  FROM copies JOIN invoices i USING (shipment_id);
+                INSERT INTO depot_events SELECT r.id - n * 1e9::int8, r.depot_id, code, note, amount, recorded_at
+                  FROM copies JOIN depot_events r ON reference = tracking_code;
+                INSERT INTO carrier_charges SELECT r.id - n * 1e9::int8, r.depot_id, code, note, amount, recorded_at
+                  FROM copies JOIN carrier_charges r ON reference = tracking_code;
+                INSERT INTO container_claims SELECT r.id - n * 1e9::int8, r.depot_id, code, note, amount, recorded_at
+                  FROM copies JOIN container_claims r ON reference = tracking_code;
+                INSERT INTO shipments
+                  SELECT id, customer_id, depot_id, region, service_level, status, origin, destination, code, weight_kg, booked_at, updated_at FROM copies;
+                INSERT INTO customers SELECT customer_id + n * 1000, name || ' ' || n, town, region, credit_limit, joined_at
+                  FROM customers, generate_series(1, 4) n;
+                ANALYZE""".formatted(SMALL_TENANT));
+        Map<String, List<Long>> after = rowsYielded(now);
+        assertThat(Maps.filterValues(
+                        Maps.difference(before, after).entriesDiffering(),
+                        rows -> grew(rows.leftValue(), rows.rightValue())))
+                .isEmpty();
+    }
+
+    /** Once a tenant has slices, a tiny one is yielded whole. */
+    private static boolean grew(List<Long> before, List<Long> after) {
+        return IntStream.range(0, before.size()).anyMatch(scan -> after.get(scan) > Math.max(before.get(scan), 64));
+    }
+
+    /** By template, and then by scan. */
+    private static Map<String, List<Long>> rowsYielded(Instant now) throws SQLException {
+        mirror.cluster().awaitPostgres();
+        Map<String, List<Long>> yielded = new TreeMap<>();
+        try (Pools pools = mirror.address().connect(1, 1, PATIENCE)) {
+            for (Template template :
+                    TEMPLATES.stream().filter(each -> !each.ofAnalyst()).toList()) {
+                String sql = "EXPLAIN ANALYZE " + template.fill(SMALL_TENANT, now, new Random(1));
+                Reply plan = pools.analysts().ask(new Request(template, sql, SMALL_TENANT, SMALL_TENANT));
+                List<Long> rows = RETURNED.matcher(plan.toString())
+                        .results()
+                        .map(found -> Long.valueOf(found.group(1)))
+                        .toList();
+                assertThat(rows).as("%s: %s", template.name(), plan).isNotEmpty();
+                yielded.put(template.name(), rows);
+            }
+        }
+        return yielded;
     }
 }
