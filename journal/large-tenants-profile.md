@@ -30,6 +30,9 @@ The worker process is not in that table.
 | The executor | 13% | 23% |
 | Translation | 17% | 13% |
 
+In the next two minutes shapes took over. Of 2,091 samples, 23% added rows to shapes, half of those in `Groups.index`. Scans had 15%, the executor 10%, and translation 7%.
+The collector rose from 3 to 35 CPU seconds a step, more than the sessions took. That build lacks d671913f, which keeps fewer shapes and keys.
+
 ## Not tried
 
 Nothing was changed on this evidence. These follow from it and from the code.
