@@ -185,6 +185,31 @@ class AllowListTest extends OnEachVersion {
         assertThat(rig.contents()).containsEntry("users", List.of("1|hidden")).containsEntry("sales", List.of("1|2"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ddlOnTheParentAfterAnUnseenAttachPublishesNoWithheldColumn(boolean recordedBetween) throws IOException {
+        expectUnseenDdl();
+        excludeKeysAndPasswords();
+        rig.sql("CREATE TABLE of_notes (id int, later text) PARTITION BY LIST (id); CREATE TABLE notes AS SELECT 1 AS id");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql(
+                "ALTER TABLE notes ADD later text DEFAULT 'hidden'",
+                UNSEEN + "ALTER TABLE of_notes ATTACH PARTITION notes FOR VALUES IN (1)");
+        String mirror = SourceDatabase.of(rig.config()).name();
+        if (recordedBetween) {
+            rig.sql("SELECT %s.remember(false)".formatted(mirror));
+        }
+
+        rig.sql("CREATE TABLE other_notes PARTITION OF of_notes FOR VALUES IN (2)");
+
+        assertThat(rig.query("SELECT attname FROM %s.mirrored_columns('of_notes'::regclass)".formatted(mirror)))
+                .containsExactly("id");
+        rig.startCapture();
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER, "of_notes", ID));
+    }
+
     @Test
     void anUnseenSwapOfNamesInAPartitionedTablePublishesNoExcludedValue() {
         expectUnseenDdl();

@@ -202,6 +202,18 @@ BEGIN
   WHERE CASE WHEN relkind <> 'f' AND @mirror@.is_stray(part) THEN @mirror@.owns(part) AND NOT @mirror@.has_rows(part) END;
 END $$;
 
+-- The partitions that may withhold a column which their table does not, as after an attach that no trigger saw:
+-- those that were last known as tables of their own, and those whose entries differ from the table's.
+CREATE OR REPLACE FUNCTION @mirror@.divergent_partitions (root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE own jsonb := @mirror@.recorded(root);
+BEGIN
+  IF NOT @mirror@.excludes_anything() THEN RETURN '{}'; END IF;
+  RETURN ARRAY(SELECT part FROM unnest((@mirror@.parts(root))[2:]) part, @mirror@.recorded(part) entry
+    WHERE entry ? 'stamps' OR entry IS NULL AND EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"was_root"') > 0 OFFSET 0)
+      OR entry ? 'withheld_types'
+        AND (entry -> 'columns', entry -> 'later', entry -> 'hidden') IS DISTINCT FROM (own -> 'columns', own -> 'later', own -> 'hidden'));
+END $$;
+
 -- A table's note with all that is excluded of it now. Its partitions bring their hidden columns along.
 CREATE OR REPLACE FUNCTION @mirror@.note_denials (relation oid, partitions oid[], arrivals oid[], INOUT note @mirror@.table_note) LANGUAGE plpgsql STABLE AS $$
 DECLARE entry jsonb := @mirror@.recorded(relation);

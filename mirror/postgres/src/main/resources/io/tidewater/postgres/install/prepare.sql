@@ -61,6 +61,7 @@ DECLARE
   full_clashes boolean;
   full_may_stay boolean;
   parts oid[];
+  divergent oid[];
   part pg_class;
   arrivals oid[];
   note @mirror@.table_note;
@@ -98,9 +99,10 @@ BEGIN
     -- DDL has locked the partitions that it changed.
     parts := root || ARRAY(SELECT unnest(parts) INTERSECT SELECT relation FROM pg_locks
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
+    divergent := ARRAY(SELECT unnest(@mirror@.divergent_partitions(root)) EXCEPT SELECT unnest(parts));
   END IF;
   FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind <> 'f' AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
-    note := @mirror@.note_denials(part.oid, CASE WHEN part.oid = root THEN parts[2:] ELSE '{}' END, arrivals, @mirror@.note(part.oid));
+    note := @mirror@.note_denials(part.oid, CASE WHEN part.oid = root THEN parts[2:] || divergent ELSE '{}' END, arrivals, @mirror@.note(part.oid));
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
       note := @mirror@.fit_identity(root, part, wanted, full_may_stay, note);
     END IF;
