@@ -214,6 +214,24 @@ class GuardTest extends OnEachVersion {
     }
 
     @Test
+    void captureGoesOnWhileAnEventTriggerForbidsMoreHeadroom() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        String mirror = awaitHeadroom();
+        rig.sql("""
+                CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$
+                  BEGIN IF current_query() ~ '^SELECT [^ ]*grant_headroom' THEN RAISE insufficient_privilege; END IF; END $$;
+                SELECT %s.withdraw_headroom();
+                CREATE EVENT TRIGGER forbid ON ddl_command_start EXECUTE FUNCTION forbid()""".formatted(mirror));
+
+        rig.sql("SELECT %s.grant_headroom()".formatted(mirror), "INSERT INTO t VALUES (1)");
+
+        assertThat(rig.query("SELECT %s.may_be_near_bound()".formatted(mirror))).containsExactly("t");
+        assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1")));
+    }
+
+    @Test
     void theGuardUsesNothingOnTheWritersSearchPath() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
         rig.start();

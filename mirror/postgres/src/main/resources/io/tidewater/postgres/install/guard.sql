@@ -21,7 +21,7 @@ BEGIN
 END $$;
 
 -- Lets writers pass unchecked up to a place in the log that is at most half way to the bound, however the slot fares.
--- That place moves in steps of an eighth of the bound.
+-- That place moves in steps of an eighth of the bound. If a lock or another event trigger prevents that, the earlier place is still safe.
 CREATE OR REPLACE FUNCTION @mirror@.grant_headroom () RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   kept text := current_setting('max_slot_wal_keep_size');
@@ -36,7 +36,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = '@mirror@.may_be_near_bound'::regproc AND prosrc = body) THEN
     EXECUTE format('CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS %L', body);
   END IF;
-EXCEPTION WHEN lock_not_available THEN
+EXCEPTION WHEN OTHERS THEN
 END $$;
 
 -- Over the last quarter of the bound each transaction waits once, for up to 0.1 s. Past the bound its writes fail.
