@@ -19,6 +19,26 @@ import org.junit.jupiter.api.Test;
 @Slow
 class ManyTablesTest extends OnEachVersion {
     @Test
+    void aLookAtManyDefinitionsDoesNotScanTheCatalogForEach() {
+        rig.install();
+        String look = "SELECT count(*) FROM %s.table_versions($1)"
+                .formatted(SourceDatabase.of(rig.config()).name());
+        String scanned = "SELECT pg_stat_get_xact_numscans('pg_class_oid_index'::regclass)";
+        // Their transaction stays open, so no statistics know of these relations.
+        rig.sql("""
+                BEGIN; SET LOCAL enable_seqscan = off; SET LOCAL jit = off; SET LOCAL plan_cache_mode = force_generic_plan;
+                DO $$ BEGIN FOR i IN 1..500 LOOP EXECUTE format('CREATE TYPE t%%s AS ()', i); END LOOP; END $$;
+                PREPARE look AS %s; EXECUTE look(NULL)""".formatted(look));
+
+        long before = Long.parseLong(rig.query(scanned).getFirst());
+        rig.sql("EXECUTE look(NULL)");
+        long after = Long.parseLong(rig.query(scanned).getFirst());
+        rig.sql("ROLLBACK");
+
+        assertThat(after - before).isLessThan(500);
+    }
+
+    @Test
     void aChangeStoresAPatchOfTheCatalogFromWhichCaptureResumes() throws IOException {
         rig.sql("""
                 DO $$ BEGIN FOR i IN 1..270 LOOP

@@ -44,7 +44,9 @@ END $$;
 
 -- For each table on these wires, or on any, a number that changes with its definition or its partitions'.
 CREATE OR REPLACE FUNCTION @mirror@.table_versions (wires int[]) RETURNS TABLE (root bigint, version bigint, wire int) LANGUAGE sql STABLE AS $$
-  WITH tables AS MATERIALIZED (SELECT * FROM @mirror@.watched() w WHERE wires IS NULL OR w.wire = ANY (wires))
+  WITH tables AS MATERIALIZED (SELECT * FROM @mirror@.watched() w WHERE wires IS NULL OR w.wire = ANY (wires)),
+  -- Until pg_class is analyzed, PostgreSQL expects one table, and would work these out again for each.
+  irregular AS MATERIALIZED (SELECT * FROM @mirror@.irregular_tables())
   SELECT root::bigint, sum(hashtext(version))::bigint, wire FROM (
     SELECT root, wire, concat_ws(' ', version,
       ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum),
@@ -52,7 +54,7 @@ CREATE OR REPLACE FUNCTION @mirror@.table_versions (wires int[]) RETURNS TABLE (
       ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN'),
       ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id AND inhdetachpending),
       ARRAY(SELECT oid FROM pg_publication_rel WHERE prrelid = id ORDER BY prpubid)) FROM tables
-    UNION ALL SELECT root, wire, reason FROM tables JOIN @mirror@.irregular_tables() ON relation = id) parts(root, wire, version)
+    UNION ALL SELECT root, wire, reason FROM tables JOIN irregular ON relation = id) parts(root, wire, version)
   GROUP BY root, wire
 $$;
 
