@@ -63,17 +63,19 @@ class BulkChangeTest extends OnEachVersion {
 
     /** Of 400 updates, the first few are held while the copy reads its keys, and the others come after that. */
     private double lookupsAfterResumingACopy(int held) throws IOException {
+        // With such a key, the values must come from the mirror.
         rig.sql("""
-                CREATE TABLE docs (id int PRIMARY KEY, archived boolean, body text) WITH (fillfactor = 10);
+                CREATE EXTENSION citext;
+                CREATE TABLE docs (id int, archived boolean, body text, name citext PRIMARY KEY) WITH (fillfactor = 11);
                 ALTER TABLE docs ALTER body SET STORAGE EXTERNAL;
-                INSERT INTO docs SELECT g, false, repeat(md5(g::text), 80) FROM generate_series(1, 1000) g""");
+                INSERT INTO docs SELECT g, false, repeat(md5(g::text), 80), g::text FROM generate_series(1, 1000) g""");
         rig.set("source.copy_rate", "8000");
         CopyGate gate = rig.holdCopy("docs", 50);
         rig.install();
         rig.startCapture();
         rig.awaitCopiedRows(400);
         rig.stopCapture();
-        archiveAndRewrite("id <= " + held);
+        rig.sql("UPDATE docs SET archived = true WHERE id <= " + held);
         long end =
                 Long.parseLong(rig.query("SELECT pg_current_wal_lsn() - '0/0'").getFirst());
         CompletableFuture<Void> keys = rig.holdReadsOfRows();
@@ -86,17 +88,11 @@ class BulkChangeTest extends OnEachVersion {
             keys.complete(null);
         }
         Eventually.until("they are passed on", () -> lookups() > 0);
-        archiveAndRewrite("id <= 400 AND id > " + held);
+        rig.sql("UPDATE docs SET archived = true WHERE id <= 400 AND id > " + held);
         gate.open();
 
         rig.assertMirrored();
         return lookups();
-    }
-
-    /** The source has then lost the values that the first update omits. */
-    private void archiveAndRewrite(String rows) {
-        rig.sql("UPDATE docs SET archived = true WHERE %s; UPDATE docs SET body = upper(body) WHERE %1$s"
-                .formatted(rows));
     }
 
     private double lookups() {

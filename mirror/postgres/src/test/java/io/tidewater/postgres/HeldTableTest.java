@@ -52,6 +52,8 @@ class HeldTableTest {
                 CREATE TABLE moods (id int PRIMARY KEY, m mood); INSERT INTO moods VALUES (1, 'sad'), (2, 'glad'), (3, 'sad');
                 CREATE TABLE docs (id int PRIMARY KEY, n int, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL;
                 INSERT INTO docs SELECT g, 0, repeat(md5(g::text), 80) FROM generate_series(1, 9) g;
+                CREATE EXTENSION citext; CREATE TABLE mails (LIKE docs INCLUDING ALL); ALTER TABLE mails ALTER id TYPE citext;
+                INSERT INTO mails TABLE docs;
                 CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
                 CREATE TABLE t0 PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (10) TO (20);
                 CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (20) TO (30); INSERT INTO t SELECT g, 0 FROM generate_series(0, 29) g;
@@ -76,7 +78,8 @@ class HeldTableTest {
             t     | ALTER TABLE t ATTACH PARTITION t3 DEFAULT | DELETE FROM t WHERE id = 30; UPDATE t SET n = 1; DROP TABLE t2
             log   | DROP TABLE log0 | INSERT INTO log VALUES (1), (1); DELETE FROM log WHERE n = 11; UPDATE log SET n = 2 WHERE n = 1
             moods | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue' | UPDATE moods SET m = 'glad' WHERE id = 1; DELETE FROM moods WHERE id = 3
-            docs  | UPDATE docs SET n = 1 WHERE id IN (1, 9); DELETE FROM docs WHERE id = 9 | UPDATE docs SET body = body || 'x' WHERE id = 2; UPDATE docs SET id = -id
+            docs  | UPDATE docs SET n = 1 WHERE id IN (1, 9); DELETE FROM docs WHERE id = 9 | UPDATE docs SET body = concat(body, 'x') WHERE id = 2; UPDATE docs SET id = -id
+            mails | UPDATE mails SET n = 1 WHERE id = '1' | UPDATE mails SET body = concat(body, 'x') WHERE id = '2'; UPDATE mails SET id = concat('-', id)
             """)
     void otherTablesGoOnAndTheHeldOneFollowsWithoutACopy(String table, String slow, String meanwhile) {
         int id = hold(table, slow);

@@ -113,6 +113,20 @@ class LargeValuesTest extends OnEachVersion {
                 .isZero();
     }
 
+    @Test
+    void theSourceIsNotScannedForAKeyWhoseOperatorIsAnExtensions() {
+        rig.sql(DOCS, "CREATE EXTENSION citext; ALTER TABLE docs ALTER id TYPE citext");
+        rig.start();
+        rig.settled();
+
+        rig.sql("UPDATE docs SET n = 1 WHERE id = '1'");
+
+        rig.assertMirrored();
+        Eventually.until(
+                "the value has come from the mirror",
+                () -> rig.report().gauge("large_value_lookups_total").orElseThrow() > 0);
+    }
+
     /** A later change would hide a wrong value in the table, so each version of a row carries the start of its own. */
     @ParameterizedTest
     @MethodSource("seeds")

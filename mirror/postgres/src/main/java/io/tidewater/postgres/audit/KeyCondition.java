@@ -17,7 +17,16 @@ import java.util.stream.Collectors;
 
 /** Writes the SQL that finds rows of the source by their keys. */
 final class KeyCondition {
+    private static final long FIRST_USER_OID = 16_384;
+
     private KeyCondition() {}
+
+    /** Only the built-in operators are on capture's search path. A {@code citext} key would be compared as text, row by row. */
+    static boolean usesIndex(MirroredTable table) {
+        return table.source().columns().stream()
+                .filter(column -> table.schema().keyColumnIds().contains(column.number()))
+                .allMatch(column -> column.type() < FIRST_USER_OID || column.isEnum());
+    }
 
     /** @param indexes of the key's columns */
     static String matching(MirroredTable table, List<Integer> indexes, Collection<ComparedRow> keys) {

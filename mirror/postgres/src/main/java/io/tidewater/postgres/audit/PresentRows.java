@@ -60,7 +60,7 @@ public final class PresentRows implements AutoCloseable {
 
     /** Empty if the table cannot be read now, or if anything but changes of single rows may have given it other values. */
     public Optional<Found> read(MirroredTable table, long leaf, Collection<List<Value>> keys) {
-        if (!catalog.files().knowsAll(List.of(leaf))) {
+        if (!catalog.files().knowsAll(List.of(leaf)) || !KeyCondition.usesIndex(table)) {
             return Optional.empty();
         }
         Found found;

@@ -281,10 +281,10 @@ class FeedHistoryIT {
 
     private static boolean isReadable(Connection live, String table) {
         try {
-            rows(live, "TABLE " + table);
+            rows(live, "SELECT 1 FROM " + table);
             return true;
-        } catch (SQLException e) {
-            return e.getSQLState().equals("0A000"); // It has a column that is never mirrored.
+        } catch (SQLException _) {
+            return false;
         }
     }
 
