@@ -211,6 +211,28 @@ class AllowListTest extends OnEachVersion {
     }
 
     @Test
+    void aPartitionThatIsAttachedWhileTheRecordIsMadeIsJudgedByItsNote() throws IOException {
+        excludeKeysAndPasswords();
+        rig.sql("CREATE TABLE log (id int) PARTITION BY LIST (id); CREATE TABLE box (LIKE keys) PARTITION BY LIST (id)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql("CREATE TABLE fresh (LIKE log); CREATE TABLE copied (LIKE keys); INSERT INTO copied TABLE keys");
+
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            link.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
+            rig.sql(
+                    "ALTER TABLE log ATTACH PARTITION fresh DEFAULT",
+                    "INSERT INTO log VALUES (1)",
+                    "ALTER TABLE box ATTACH PARTITION copied DEFAULT");
+            link.run(link.named("SELECT @mirror@.remember(false); COMMIT"));
+        }
+
+        rig.startCapture();
+        assertThat(rig.contents()).isEqualTo(Map.of("users", USER, "log", ID));
+    }
+
+    @Test
     void anUnseenSwapOfNamesInAPartitionedTablePublishesNoExcludedValue() {
         expectUnseenDdl();
         rig.sql("""

@@ -57,6 +57,7 @@ CREATE OR REPLACE FUNCTION @mirror@.remember (thoroughly boolean) RETURNS jsonb 
 DECLARE
   in_copy boolean := NOT thoroughly AND @mirror@.message_prefix() IS NULL;
   may_write boolean := thoroughly;
+  partitions oid[];
   tables jsonb;
 BEGIN
   IF NOT thoroughly AND NOT in_copy AND @mirror@.excludes_anything() THEN
@@ -67,6 +68,7 @@ BEGIN
     END;
   END IF;
   IF may_write THEN
+    partitions := ARRAY(SELECT inhrelid FROM pg_inherits);
     SELECT coalesce(jsonb_object_agg(id, CASE WHEN NOT thoroughly AND entry -> 'seen' = to_jsonb(seen) THEN entry
       ELSE @mirror@.entry_of(id) || jsonb_build_object('name', name, 'columns', columns, 'seen', seen) END), '{}') INTO tables
     FROM (SELECT * FROM @mirror@.present_tables() WHERE @mirror@.excludes_anything() OFFSET 0) present,
@@ -75,6 +77,10 @@ BEGIN
         ARRAY(SELECT description FROM @mirror@.guards(id)), ARRAY(SELECT relfilenode FROM pg_class WHERE oid = id),
         ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum),
         ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = id ORDER BY adnum)), 0) seen;
+    -- pg_partition_root sees an attach that commits meanwhile, but the snapshot lacks its notes. Those entries wait for the next time.
+    SELECT tables - coalesce(array_agg(id), '{}') || coalesce(jsonb_object_agg(id, former) FILTER (WHERE former IS NOT NULL), '{}') INTO tables
+    FROM jsonb_object_keys(tables) id, pg_partition_ancestors(id::oid), @mirror@.recorded(id::oid) former
+    WHERE relid <> pg_partition_root(id::oid) AND relid::oid <> ALL (partitions);
     PERFORM @mirror@.keep('remembered', tables);
     PERFORM @mirror@.keep('aliases', @mirror@.hidden_names());
   END IF;
