@@ -75,3 +75,22 @@ These still grow with the number of tables:
 ## Not built
 
 Dropping a large partition still holds its table. To keep it open, scans would have to hide that range until its rows are deleted. Copies and the audit still run on the primary.
+
+## An independent try
+
+A tester (a model) read these changes and the stricter [exclusions](allow-list.md), and ran clusters on PostgreSQL 15 and 18. These held:
+
+- 8,600 transactions of four writers on large values, with savepoints, swapped keys, `VACUUM FULL` and three kills. Both tables were right, as were 21,000 entries of their feeds, and 35 types of keys.
+- 600 tables and 300 partitions under 1,100 concurrent DDL commands and five kills lost no row.
+- The bound while Tidewater was down, for a role with its own search path, operators and temporary tables. An upgrade from the last release delayed no write by more than 39 ms.
+- Lock-outs by `NOLOGIN`, `VALID UNTIL` and `CONNECT`.
+
+| fault | now |
+|---|---|
+| DDL on a table after an unseen attach published the partition's withheld column, for good. | It also judges the partitions whose entries differ from the table's. |
+| An ordinary attach and insert while the record was being made withheld the table, for good. | That partition is recorded the next time. |
+| 99 updates under a `citext` key made the source read 52M rows. | Such a table's values come from the mirror. |
+| An event trigger that forbids DDL stopped capture once it moved the guard's constant. | The constant stays where it is. |
+| Before `pg_class` was analyzed, a look took 770 ms on PostgreSQL 15. | It no longer scans the catalog for each table. |
+
+Such an event trigger still keeps capture from starting. By reading, it also stops capture when the record of exclusions changes, as it now does after `TRUNCATE`. Patches were not tried under a takeover or a restore.

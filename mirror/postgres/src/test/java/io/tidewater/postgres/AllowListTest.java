@@ -190,7 +190,8 @@ class AllowListTest extends OnEachVersion {
     void ddlOnTheParentAfterAnUnseenAttachPublishesNoWithheldColumn(boolean recordedBetween) throws IOException {
         expectUnseenDdl();
         excludeKeysAndPasswords();
-        rig.sql("CREATE TABLE of_notes (id int, later text) PARTITION BY LIST (id); CREATE TABLE notes AS SELECT 1 AS id");
+        rig.sql(
+                "CREATE TABLE of_notes (id int, later text) PARTITION BY LIST (id); CREATE TABLE notes AS SELECT 1 AS id");
         rig.start();
         rig.settled();
         rig.stopCapture();
@@ -213,7 +214,8 @@ class AllowListTest extends OnEachVersion {
     @Test
     void aPartitionThatIsAttachedWhileTheRecordIsMadeIsJudgedByItsNote() throws IOException {
         excludeKeysAndPasswords();
-        rig.sql("CREATE TABLE log (id int) PARTITION BY LIST (id); CREATE TABLE box (LIKE keys) PARTITION BY LIST (id)");
+        rig.sql(
+                "CREATE TABLE log (id int) PARTITION BY LIST (id); CREATE TABLE box (LIKE keys) PARTITION BY LIST (id)");
         rig.start();
         rig.settled();
         rig.stopCapture();
