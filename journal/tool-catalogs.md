@@ -31,3 +31,21 @@ They are an attribute of the database and not of the table, so that a new partit
 
 A month before 30 March 01:00 is earlier than a month before 29 March 23:00. PostgreSQL never moves a frame's start back, so its bound is the farthest that any row so far has reached. Without that running
 maximum, DuckDB differed in one row of 403. For a frame's end, PostgreSQL's answer depends on whether the aggregate restarts, so that case is refused, but only when the rows really have it.
+
+## An independent try
+
+A tester (a model) compared about 700 statements with PostgreSQL 15 in both executors: partitions of 30 tables, also after DDL and in an old snapshot, catalog joins, casts to domains, citext, frames in two zones, and every byte of 15 encodings.
+Three restricted users saw no hidden row, count, bound or policy. These were mended:
+
+- A changed domain went by its old definition until the next poll. Its DDL now marks it in the log, and casts fail until it has been read again. Sending the definition with the DDL would avoid that pause, but overlapping transactions cannot see each other's constraints.
+- An unmirrored relation earlier on the search path did not hide a partition of its name.
+- A list key that compares bytes, on a column that ignores case, gave rows of other partitions.
+- A domain that only an excluded array had was published with its checks, and any exclusion hid a domain that only a view had.
+- A partition's size was 0. It is now null.
+
+These are left:
+
+- A type that the mirror does not know hides no like-named domain later on the search path.
+- A cast to a domain needs no `USAGE` on its schema, and `EXPLAIN VERBOSE` shows its checks to any user.
+- `pg_attribute` gives a partition its table's column numbers.
+- A guard does not protect a cast in a correlated `NOT EXISTS`, which fails with `22P02`.

@@ -242,6 +242,7 @@ public final class ChangeDecoder {
                 FunctionChange.apply(functions.changes(), catalog).forEach(facts::doubtFunction);
             case Notice.Hiding hiding -> doubtful.hide(hiding);
             case Notice.Routines routines -> doubtful.add(routines);
+            case Notice.Domains domains -> doubtful.doubt(domains);
             case Notice.Listed _ -> {
                 listed = true;
                 doubtful.listed();

@@ -10,8 +10,11 @@ import io.tidewater.postgres.schema.Notice;
 import io.tidewater.postgres.schema.SourceTable;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
+import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceView;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 
@@ -55,8 +58,9 @@ final class DoubtfulNotices {
             case Notice.Functions functions -> doubtFunctions(functions);
             // It only makes a name fail, until the names are read again.
             case Notice.Hiding hiding -> hide(hiding);
-            // And this only a call.
+            // And these only a call or a cast.
             case Notice.Routines routines -> add(routines);
+            case Notice.Domains domains -> doubt(domains);
             // Only capture writes these, and each resume does so again.
             case Notice.Learned _, Notice.Listed _, Notice.Tick _ -> {}
             // It only makes capture look.
@@ -73,6 +77,15 @@ final class DoubtfulNotices {
         catalog.learn(
                 new Notice.Learned(SourceRoutine.NEW.of(notice.writer()), SourceRoutine.attributes(notice.byName())));
         facts.supersedeRoutinesOf(notice.writer());
+    }
+
+    void doubt(Notice.Domains notice) {
+        String topic = SourceDomain.CHANGED.of(notice.writer());
+        Map<String, String> changed =
+                new HashMap<>(catalog.database().topic(topic).values());
+        notice.changed().forEach(key -> changed.put(key, "true"));
+        catalog.learn(new Notice.Learned(topic, Attributes.of(changed)));
+        facts.supersedeDomainsOf(notice.writer());
     }
 
     /** Each resume describes every table, so most descriptions say nothing new. */

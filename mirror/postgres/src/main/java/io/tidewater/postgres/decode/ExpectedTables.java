@@ -163,6 +163,7 @@ final class ExpectedTables {
                     Notice.Functions _,
                     Notice.Hiding _,
                     Notice.Routines _,
+                    Notice.Domains _,
                     Notice.Listed _,
                     Notice.Tick _ -> {}
         }

@@ -7,6 +7,7 @@ import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceUrl;
 import io.tidewater.postgres.schema.Notice;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ public final class FactWriter {
     private final FunctionWatch functions;
     private final WriterLists names;
     private final WriterLists routines;
+    private final WriterLists domains;
     private final Map<String, Attributes> announced = new HashMap<>();
 
     /** @param published the attributes that the mirror has already */
@@ -31,6 +33,7 @@ public final class FactWriter {
         functions = new FunctionWatch(published);
         names = new WriterLists(PolledFact.names(), SourceNames.NEW, published);
         routines = new WriterLists(PolledFact.routines(), SourceRoutine.NEW, published);
+        domains = new WriterLists(PolledFact.domainTypes(), SourceDomain.CHANGED, published);
         facts = List.of(
                 new ZoneWatch(links, published),
                 new DefaultSettings(url),
@@ -39,7 +42,7 @@ public final class FactWriter {
                 PolledFact.comments(),
                 PolledFact.foreignKeys(),
                 PolledFact.domains(),
-                PolledFact.domainTypes(),
+                domains.fact(),
                 PolledFact.unmirroredKinds(),
                 PolledFact.types(),
                 routines.fact(),
@@ -71,6 +74,11 @@ public final class FactWriter {
         names.add(writer);
     }
 
+    /** The same for the domains that it changed. */
+    public void supersedeDomainsOf(long writer) {
+        domains.add(writer);
+    }
+
     /** What has kept a view from being described for some time, because others keep it locked. */
     public Optional<String> lockWait() {
         return views.lockWait();
@@ -86,6 +94,7 @@ public final class FactWriter {
         views.begin(link); // A view that joins the mirror is about to leave the list of what hides its namesakes.
         names.beforeLook(link);
         routines.beforeLook(link);
+        domains.beforeLook(link);
         for (Fact fact : facts) {
             Attributes now = fact.read(link);
             if (!now.equals(announced.get(fact.topic()))) {
@@ -95,6 +104,7 @@ public final class FactWriter {
         }
         names.afterLook(link);
         routines.afterLook(link);
+        domains.afterLook(link);
         views.announceChanges(link);
     }
 }

@@ -36,11 +36,15 @@ final class PolledFact implements Fact {
         return new PolledFact(SourceNames.TOPIC, """
                 WITH namesakes AS MATERIALIZED (
                   SELECT oid, relname, relnamespace FROM (
-                    SELECT oid, relname, relnamespace, holds_rows, count(*) FILTER (WHERE holds_rows) OVER (PARTITION BY relname) AS tables
-                    FROM pg_class, CAST(relkind IN ('r', 'p', 'v') AND NOT relispartition AS boolean) holds_rows
+                    SELECT oid, relname, relnamespace, holds_rows, is_partition, count(*) FILTER (WHERE holds_rows) OVER (PARTITION BY relname) AS tables,
+                      count(*) FILTER (WHERE is_partition) OVER (PARTITION BY relname) AS partitions
+                    FROM pg_class, CAST(relkind IN ('r', 'p', 'v') AND NOT relispartition AS boolean) holds_rows,
+                      CAST(relkind IN ('r', 'p') AND relispartition AS boolean) is_partition
                     WHERE relpersistence <> 't') relations
                   WHERE CASE WHEN tables > holds_rows::int OR relname LIKE '%$changes' OR relnamespace = to_regnamespace('tidewater')
-                    THEN NOT holds_rows OR NOT (@mirror@.mirrors_view(oid) OR (@mirror@.is_published(oid) AND @mirror@.obstacle(oid) IS NULL)) END)
+                      OR partitions > 0 AND NOT is_partition
+                    THEN NOT holds_rows OR NOT (@mirror@.mirrors_view(oid) OR (@mirror@.is_published(oid) AND @mirror@.obstacle(oid) IS NULL))
+                    WHEN partitions > 1 THEN NOT @mirror@.is_published(pg_partition_root(oid)) END)
                 SELECT nspname, coalesce(json_agg(relname ORDER BY relname) FILTER (WHERE relname IS NOT NULL), '[]')::text
                 FROM pg_namespace n LEFT JOIN namesakes ON relnamespace = n.oid
                 WHERE nspname !~ '^pg_(toast|temp)' GROUP BY nspname""");
@@ -92,14 +96,15 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link SourceDomain}, but for those that only unmirrored columns have, since a check may list excluded values. */
-    static Fact domainTypes() {
+    static PolledFact domainTypes() {
         return new PolledFact(SourceDomain.TOPIC, """
-                WITH uses AS MATERIALIZED (
+                WITH RECURSIVE uses AS (
                   SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE @mirror@.excludes_anything()
-                    AND atttypid IN (SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype = 'd'))
+                    AND CASE WHEN atttypid >= 16384 THEN @mirror@.mirrors_view(attrelid) IS NOT TRUE END
+                  UNION SELECT greatest(typbasetype, typelem), attrelid, attnum FROM uses JOIN pg_type t ON t.oid = atttypid)
                 SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(d.typname, '"', '""')), json_build_object(
                   'base', (SELECT @mirror@.type_name(b, modifier) FROM @mirror@.types_under(d.oid) b WHERE typtype <> 'd'),
-                  'not_null', not_null,
+                  'not_null', not_null, 'oids', line::bigint[],
                   'checks', ARRAY(SELECT json_build_object('name', conname, 'condition', pg_get_expr(conbin, 0)) FROM pg_constraint
                     WHERE contypid = ANY (line) AND contype = 'c' ORDER BY array_position(line, contypid) DESC, conname),
                   'obstacle', CASE WHEN collations > 1 THEN 'it has a collation of its own' ELSE (

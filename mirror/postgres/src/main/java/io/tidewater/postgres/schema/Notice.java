@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Notice.Functions.class, name = "functions"),
     @JsonSubTypes.Type(value = Notice.Hiding.class, name = "hiding"),
     @JsonSubTypes.Type(value = Notice.Routines.class, name = "routines"),
+    @JsonSubTypes.Type(value = Notice.Domains.class, name = "domains"),
     @JsonSubTypes.Type(value = Notice.Listed.class, name = "listed"),
     @JsonSubTypes.Type(value = Notice.Tick.class, name = "tick")
 })
@@ -161,6 +162,9 @@ public sealed interface Notice {
 
     /** The routines that a transaction sees after DDL on one. It cannot see those of others that overlap with it. */
     record Routines(long writer, Map<String, List<SourceRoutine>> byName) implements Notice {}
+
+    /** The oids of the types that a transaction's DDL touched, and the names that the domains among them have now. */
+    record Domains(long writer, List<String> changed) implements Notice {}
 
     record Functions(List<FunctionChange> changes) implements Notice {
         public Functions {

@@ -132,6 +132,26 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Capture polls the domains. From a commit that changes one, casts to it fail until that has been read.
+CREATE OR REPLACE FUNCTION @mirror@.announce_domains (event text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE types oid[];
+BEGIN
+  IF event = 'sql_drop' THEN
+    types := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE classid = 'pg_type'::regclass AND (original OR normal) AND NOT is_temporary);
+  ELSE
+    types := ARRAY(SELECT type FROM pg_event_trigger_ddl_commands() c, LATERAL (
+      SELECT c.objid WHERE c.classid = 'pg_type'::regclass AND (command_tag ~ 'DOMAIN' OR statement ~* 'rename|schema|SQL function')
+      UNION ALL SELECT contypid FROM pg_constraint WHERE c.classid = 'pg_constraint'::regclass AND oid = c.objid
+      UNION ALL SELECT d.objid FROM pg_depend d WHERE c.classid IN ('pg_namespace'::regclass, 'pg_extension'::regclass)
+        AND (refclassid, refobjid, d.classid) = (c.classid, c.objid, 'pg_type'::regclass)) touched(type)
+      WHERE schema_name IS DISTINCT FROM 'pg_temp');
+  END IF;
+  IF types = '{}' OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
+  PERFORM @mirror@.emit(json_build_object('kind', 'domains', 'writer', pg_current_xact_id()::text::bigint, 'changed', types::text[] || ARRAY(
+    SELECT name FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace, format('"%s"."%s"', replace(nspname, '"', '""'), replace(typname, '"', '""')) name
+    WHERE t.oid = ANY (types) AND typtype = 'd' AND @mirror@.is_convertible(name))));
+END $$;
+
 -- In a copy of the database nothing reads the publication, but it would still refuse updates of a table without a key.
 CREATE OR REPLACE FUNCTION @mirror@.retire_publication () RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -214,6 +234,7 @@ BEGIN
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_functions(event, statement); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
   IF event = 'sql_drop' OR tag ^@ 'ALTER' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
+  IF event = 'sql_drop' OR tag ~ '^(CREATE DOMAIN|ALTER (DOMAIN|TYPE|SCHEMA|EXTENSION))' THEN PERFORM @mirror@.announce_domains(event, statement); END IF;
   PERFORM @mirror@.announce_access(event, tag, statement);
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
   IF event = 'ddl_command_end' AND tag = 'ALTER TYPE' AND statement ~* 'rename' AND @mirror@.message_prefix() IS NOT NULL THEN

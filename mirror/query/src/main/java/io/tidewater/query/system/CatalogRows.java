@@ -410,6 +410,11 @@ public final class CatalogRows {
 
     /** The bytes of each table's target files, unless they would tell of what the user may not read. */
     private void addSizes(Snapshot snapshot, SystemRows out) {
+        // A partition has no files of its own, and what is not listed counts as empty.
+        partitions
+                .get()
+                .partitions()
+                .forEach(partition -> out.add().with("oid", partition.oid()).with("bytes", null));
         for (TableSchema table : tables) {
             out.add()
                     .with("oid", Part.TABLE.oid(table))

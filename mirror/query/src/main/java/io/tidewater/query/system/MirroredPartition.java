@@ -13,6 +13,7 @@ import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TablePartition;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,19 +93,28 @@ record MirroredPartition(TableSchema table, TablePartition source, Map<Long, Tab
         }
         tokens.expectKeywords("for", "values");
         List<String> columns = Lists.transform(CatalogRows.names(table, level.columns()), Quoting::identifier);
+        Collection<CatalogColumn> key = Maps.filterKeys(CatalogColumn.of(table), level.columns()::contains)
+                .values();
         if (tokens.acceptKeyword("in")) {
             List<String> values = literals(tokens);
-            return columns.getFirst() + " IN " + row(values)
+            return byBytes(columns.getFirst(), key) + " IN " + row(values)
                     + (values.contains("NULL") ? " OR " + columns.getFirst() + " IS NULL" : "");
         } else if (!tokens.acceptKeyword("from")) {
             throw refusal("it is chosen by a hash");
-        } else if (Maps.filterKeys(CatalogColumn.of(table), level.columns()::contains).values().stream()
-                .anyMatch(column -> column.type().isCollatable())) {
+        } else if (key.stream().anyMatch(column -> column.type().isCollatable())) {
             throw refusal("it is chosen by a range of text");
         }
         String from = atLeast(columns, literals(tokens));
         tokens.expectKeyword("to");
         return row(columns) + " IS NOT NULL AND " + from + " AND NOT " + atLeast(columns, literals(tokens));
+    }
+
+    /** A key that has its bounds here compares texts by their bytes, though its column may not. */
+    private static String byBytes(String name, Collection<CatalogColumn> key) {
+        CatalogColumn column = key.iterator().next();
+        return name
+                + (column.type().isCitext() ? "::pg_catalog.text" : "")
+                + (column.collation() == TypeRows.collation(column.type()) ? "" : " COLLATE pg_catalog.\"C\"");
     }
 
     /** Nothing counts after a MINVALUE or MAXVALUE. */

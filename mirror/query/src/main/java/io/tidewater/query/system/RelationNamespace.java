@@ -423,7 +423,7 @@ public final class RelationNamespace {
 
     private boolean hasName(QualifiedName name) {
         return types.get().contains(name)
-                || SourceDomain.find(database, name.schema(), name.name()).isPresent()
+                || SourceDomain.exists(database, name.schema(), name.name())
                 || isMirrored(name)
                 || sourceNames.hasRelation(name.schema(), name.name());
     }

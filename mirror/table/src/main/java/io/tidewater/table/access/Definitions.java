@@ -22,7 +22,8 @@ public final class Definitions {
         entries = Attributes.NONE
                 .withTopic(SourceFunction.TOPIC, database.topic(SourceFunction.TOPIC))
                 .withTopic(SourceView.TOPIC, database.topic(SourceView.TOPIC))
-                .withTopic(SourceDomain.TOPIC, database.topic(SourceDomain.TOPIC));
+                .withTopic(SourceDomain.TOPIC, database.topic(SourceDomain.TOPIC))
+                .withTopic(SourceDomain.CHANGED.prefix(), database.topic(SourceDomain.CHANGED.prefix()));
         functions = Suppliers.memoize(() -> Multimaps.index(SourceFunction.all(entries), SourceFunction::name));
     }
 

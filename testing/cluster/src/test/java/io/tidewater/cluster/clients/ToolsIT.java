@@ -48,7 +48,12 @@ class ToolsIT {
         try (Connection source = postgres.connect("shop")) {
             Corpus.execute(source, Corpus.resource(ToolsIT.class, "tools-schema.sql"));
         }
-        cluster = TestCluster.ofPostgres(dir, postgres.url("shop"));
+        cluster = TestCluster.ofPostgres(
+                dir,
+                postgres.url("shop"),
+                "source.exclude_columns=patients.history",
+                "source.exclude_tables=reports.drafts",
+                "source.allow_tables=past.*");
         cluster.awaitPostgres();
         owner = cluster.addresses().variables().get("TIDEWATER_LIVE_URL").replace("/live", "/shop");
         ana = cluster.run("user add", "ana", "notes", "ledger")
@@ -208,6 +213,10 @@ class ToolsIT {
                 () -> psql(owner, "SELECT reltuples FROM pg_class WHERE relname = 'parcels'")
                         .out()
                         .contains("403"));
+        assertThat(psql(owner, "SELECT n_live_tup FROM pg_stat_user_tables WHERE relname = 'parcels'")
+                        .succeeded()
+                        .out())
+                .contains("403");
     }
 
     @ParameterizedTest
@@ -268,6 +277,67 @@ class ToolsIT {
                         .isEqualTo(rows(source, "SELECT sum(n) FROM past.a"));
             }
         }
+    }
+
+    @Test
+    void aPartitionsKeyMayTellApartWhatItsColumnDoesNot() {
+        assertSameOutput("psql", "-X", "-c", "TABLE labels_x_y; TABLE labels_x_rest; TABLE labels_rest");
+    }
+
+    @Test
+    void anUnmirroredNamesakeHidesAPartition() {
+        for (String name : List.of("events_rest", "labels_rest")) {
+            assertThat(psql(owner, "SET search_path = reports, public; TABLE " + name)
+                            .err())
+                    .as(name)
+                    .contains("42P01");
+        }
+    }
+
+    @Test
+    void aPartitionsSizeIsUnknown() {
+        assertThat(psql(owner, "COPY (SELECT pg_table_size('events_low') IS NULL) TO STDOUT")
+                        .succeeded()
+                        .out())
+                .isEqualTo("t\n");
+    }
+
+    @Test
+    void anExclusionHidesTheDomainOfAnArrayButNotThatOfAView() {
+        assertThat(psql(owner, "SELECT 'flu'::diagnosis").err()).contains("0A000");
+        assertSameOutput("psql", "-X", "-c", "TABLE wards");
+    }
+
+    @Test
+    void noCastGoesByADomainsFormerDefinition() throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection mirror = cluster.mirror("live")) {
+            update(source, "CREATE SCHEMA near; CREATE SCHEMA far; SET search_path = near, far");
+            update(mirror, "SET search_path = near, far");
+            var cast = Probe.of("SELECT 'abcd'::tag::text");
+            for (String change : List.of(
+                    "CREATE DOMAIN far.tag AS varchar(1); CREATE DOMAIN far.word AS varchar(2)",
+                    "DROP DOMAIN far.tag; CREATE DOMAIN far.tag AS far.word",
+                    "ALTER DOMAIN far.word ADD CHECK (VALUE <> 'ab')",
+                    "CREATE DOMAIN near.tag AS varchar(3)",
+                    "ALTER SCHEMA near RENAME TO gone")) {
+                update(source, change);
+                update(
+                        mirror,
+                        "SET tidewater.min_position = "
+                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
+                                        .getFirst());
+                Object expected = rowsOrState(Answer.of(source, cast));
+                assertThat(rowsOrState(Answer.of(mirror, cast))).as(change).isIn(expected, "55000");
+                Eventually.until(
+                        "the domain is described",
+                        () -> rowsOrState(Answer.of(mirror, cast)).equals(expected));
+            }
+        }
+    }
+
+    private static Object rowsOrState(Answer answer) {
+        return answer instanceof Answer.Failure failure ? failure.sqlState() : answer;
     }
 
     /** Runs a program with each server's URL as its last argument. */
