@@ -47,6 +47,7 @@
     <!-- scripts/test runs these three tiers side by side. -->
     <maven.test.skip>false</maven.test.skip>
     <test.skip.modules>${maven.test.skip}</test.skip.modules>
+    <test.skip.query>${maven.test.skip}</test.skip.query>
     <test.skip.postgres>${maven.test.skip}</test.skip.postgres>
     <test.skip.cluster>${maven.test.skip}</test.skip.cluster>
     <!-- A hung test fails by name after its limit, even if it ignores interrupts. Its JVM has a limit too, for hangs outside tests. -->

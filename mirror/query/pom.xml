@@ -45,4 +45,14 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <skip>${test.skip.query}</skip>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
