@@ -44,7 +44,7 @@
 
   <properties>
     <test.forks>1</test.forks>
-    <!-- scripts/test runs these three tiers side by side. -->
+    <!-- scripts/test runs these four tiers side by side. -->
     <maven.test.skip>false</maven.test.skip>
     <test.skip.modules>${maven.test.skip}</test.skip.modules>
     <test.skip.query>${maven.test.skip}</test.skip.query>
