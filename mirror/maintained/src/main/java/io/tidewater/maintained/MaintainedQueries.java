@@ -85,7 +85,7 @@ public final class MaintainedQueries implements AutoCloseable {
         this.store = store;
         this.environment = environment;
         this.policy = policy;
-        budget = new ShapeBudget(policy.memoryBytes(), policy.cores());
+        budget = new ShapeBudget(policy.memoryBytes(), policy.cores(), policy.leastUpkeepCores());
         STARTER.prestartCoreThread();
     }
 

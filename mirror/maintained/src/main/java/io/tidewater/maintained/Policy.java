@@ -8,6 +8,7 @@ import java.time.Duration;
  * When a node maintains a query, and what it spends on that.
  *
  * @param memoryBytes for all shapes together, as is {@code cores}
+ * @param leastUpkeepCores what following a table costs at least while that is written to
  * @param minRuns a query must have run so often, and for {@code minSpent} in all
  * @param buildPerRow it must also have run for this long for each row that building its shape would read
  * @param commonGap a shape is common if at least one in so many of the node's queries is a run of it
@@ -17,6 +18,7 @@ import java.time.Duration;
 public record Policy(
         long memoryBytes,
         double cores,
+        double leastUpkeepCores,
         int minRuns,
         Duration minSpent,
         Duration buildPerRow,
@@ -47,7 +49,7 @@ public record Policy(
         return new Policy(
                 context.get(Settings.QUERY_MAINTAINED_MEMORY)
                         .orElse(Runtime.getRuntime().maxMemory() / 5),
-                Runtime.getRuntime().availableProcessors() / 2.0,
+                Runtime.getRuntime().availableProcessors() / 2.0, 0.005,
                 8,
                 Duration.ofMillis(50),
                 Duration.ofNanos(100),

@@ -11,15 +11,12 @@ import java.util.Map;
  * Decides whether a shape that has paid for its build may start it. Memory and upkeep go to the shapes that save the most
  * processor time for them.
  */
-record ShapeBudget(long memoryBytes, double cores) {
+record ShapeBudget(long memoryBytes, double cores, double leastUpkeepCores) {
     /** Up to this share of the budget, a common shape may cost more than the scans that it replaces, since answers come sooner. */
     private static final double SPARE_SHARE = 1 / 3.0;
 
     /** Any other must be expected to save so many times its upkeep, which is only a guess. */
     private static final int MARGIN = 2;
-
-    /** What following a table costs at least while that is written to. */
-    private static final double LEAST_UPKEEP_CORES = 0.005;
 
     /** The heap that a shape takes is marked by each garbage collection, and makes those more frequent. */
     private static final double CORES_PER_BYTE = 0.25 / (1 << 30);
@@ -70,7 +67,7 @@ record ShapeBudget(long memoryBytes, double cores) {
         double upkeep = wanted.upkeepCores > 0 ? wanted.upkeepCores : upkeeps.getAverage();
         boolean pays = wanted.isCommon
                 ? upkeep <= wanted.scanCores || upkeeps.getSum() + upkeep <= cores * SPARE_SHARE
-                : MARGIN * Math.max(upkeep, LEAST_UPKEEP_CORES) + coresFor(wanted.bytes) <= wanted.scanCores;
+                : MARGIN * Math.max(upkeep, leastUpkeepCores) + coresFor(wanted.bytes) <= wanted.scanCores;
         if (!pays) {
             return new Refused<>("its upkeep would cost more than its scans do");
         }

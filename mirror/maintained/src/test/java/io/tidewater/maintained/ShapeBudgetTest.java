@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ShapeBudgetTest {
-    private final ShapeBudget budget = new ShapeBudget(1000, 4);
+    private final ShapeBudget budget = new ShapeBudget(1000, 4, 0.005);
 
     @Test
     void aShapeThatFitsDisplacesNone() {
@@ -62,7 +62,7 @@ class ShapeBudgetTest {
 
     @Test
     void aRareShapeMustSaveMoreThanItsUpkeepAndMemoryEvenAsTheOnlyOne() {
-        var roomy = new ShapeBudget(1L << 32, 4);
+        var roomy = new ShapeBudget(1L << 32, 4, 0.005);
 
         assertThat(roomy.decide(new Claim(1, 0.004, 0, true, false), Map.of())).isInstanceOf(Refused.class);
         assertThat(roomy.decide(new Claim(1, 0.1, 0, true, false), Map.of())).isInstanceOf(Admitted.class);

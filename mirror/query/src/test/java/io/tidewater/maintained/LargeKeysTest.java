@@ -73,7 +73,7 @@ class LargeKeysTest {
         Eventually.until("there is a shape for the accounts that ask, and not for another", () -> {
             askForEmptyAccounts(sql, 20);
             for (int run = 0; run < 30; run++) {
-                compare(sql, run % 3);
+                compare(sql, (run + 1) % 3);
             }
             return isMaintained(sql, 1) && !isMaintained(sql, ACCOUNTS - 1);
         });
@@ -116,7 +116,7 @@ class LargeKeysTest {
     private static Policy noneCommon(long memoryBytes) {
         return new Policy(
                 memoryBytes,
-                EAGER.cores(),
+                EAGER.cores(), 0,
                 8,
                 Duration.ZERO,
                 Duration.ZERO,

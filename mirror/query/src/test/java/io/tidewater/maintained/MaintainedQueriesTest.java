@@ -274,7 +274,7 @@ class MaintainedQueriesTest {
                 slow,
                 new Policy(
                         1 << 30,
-                        4,
+                        4, 0,
                         1,
                         Duration.ofHours(1),
                         Duration.ZERO,
@@ -413,7 +413,7 @@ class MaintainedQueriesTest {
     private static Policy policy(long memoryBytes, double cores, Duration credit) {
         return new Policy(
                 memoryBytes,
-                cores,
+                cores, 0,
                 1,
                 Duration.ZERO,
                 Duration.ZERO,
