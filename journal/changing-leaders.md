@@ -90,3 +90,11 @@ Three members in one process, with entries of 80 KB and four in flight, alternat
 | A member lowers its floor after a long time without a leader. | It does so only if all answer, and its own log still weighs in its vote. |
 | An append raced with a snapshot's install, and the log's writer met a gap (seen once, on two cores). | The writer stops before it writes, and the member restarts. The two now take turns. |
 | A source snapshot holds half an entry, or a sweep that is half done. | The entry is applied again from the log, and both are idempotent. Nothing reads the rows until then. |
+
+## A leader that is elected again
+
+`SuccessionTest` once waited 60 s in vain for another member to lead. In seven timed runs the leader stepped down after 9 s. Five times another led a second or two later, and twice only after 11 s more.
+That fits a member that wins the election which it caused, having the longest log, and then waits its 8 s again. Six such wins in a row would fail the test about once in 500 runs. The failed run left no log, so this is inferred.
+
+Such a member now steps down after 2 s, three times in four. The fourth wait is whole, so followers that need several seconds for a write still commit.
+Pausing its elections was not tried: a candidate without an election counts as a failed member here.

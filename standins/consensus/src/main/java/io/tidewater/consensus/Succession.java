@@ -48,6 +48,12 @@ final class Succession {
     /** 8 s, far more than followers take to sync one message on a busy machine. */
     static final int STEPS_WITHOUT_DELIVERY = 320;
 
+    /**
+     * A member that has stepped down has the longest log, and wins about one in three of the elections that follow. It then waits
+     * only this fraction of the time, except once in so many, lest followers that are merely slow never get enough.
+     */
+    private static final int HASTE = 4;
+
     private static final long TRANSFER_MILLIS = 1000;
 
     private static final Comparator<Map.Entry<NodeSpec, Standing>> BY_LOG = Comparator.comparing(
@@ -65,6 +71,7 @@ final class Succession {
     private SyncLag lag = new SyncLag();
     private int stepsWithoutRoom;
     private int stepsWithoutDelivery;
+    private int stepDownsWithoutDelivery;
     private long delivered = -1;
     private long leaderOpenAt = System.nanoTime();
     private volatile boolean orphaned;
@@ -129,8 +136,11 @@ final class Succession {
         long own = division.getRaftLog().getFlushIndex();
         long committed = division.getRaftLog().getLastCommittedIndex();
         stepsWithoutDelivery = committed == delivered && committed < own ? stepsWithoutDelivery + 1 : 0;
+        if (committed != delivered) {
+            stepDownsWithoutDelivery = 0;
+        }
         delivered = committed;
-        return stepsWithoutDelivery >= STEPS_WITHOUT_DELIVERY;
+        return stepsWithoutDelivery >= STEPS_WITHOUT_DELIVERY / (stepDownsWithoutDelivery % HASTE == 0 ? 1 : HASTE);
     }
 
     /** No follower has this member's whole log, so none can be handed the lead. Those that answer should be enough to commit. */
@@ -144,6 +154,7 @@ final class Succession {
                 .count();
         if (ready >= config.majority() || (ready == followers.size() && ready >= Math.max(1, config.majority() - 1))) {
             LOG.warn("This member's entries do not reach its followers, so it steps down");
+            stepDownsWithoutDelivery++;
             transfer(null);
         }
     }
