@@ -467,3 +467,10 @@ The scenarios first failed three times by their own mistakes: a missing Python p
 | Held | B1 to B6, D1 to D5, D13, D17 to D20, D23, D24, D34, D35, D95, D96, D104 to D107 |
 | In part | B8: 250,000 rows. B9: apply paused for up to 40 s. B10: answers, not counts of files. D6 to D9: recovery, not times, and no power cut. D15: no early `72000`. D27: time-outs and hang-ups, no cancel request. D36, D39, D93, D94: the recorders' changes, faults and statements. D108: not who is refused, and without writes. D109: answers, not where a value came from. |
 | Not checked | B7, B11, B12, and the other D rows |
+
+## After the fixes to tenant runs and capture
+
+All eight recorders ran side by side at `d6dcdfb3`, on seeds 1755300 to 1755304. Nothing was lost, wrong or leaked. Seven held.
+
+`built-in` **failed** D15, with 23,381 commits, 10 faults and 12,811 right answers. Four reads of feeds got `72000` although no entry was missing.
+Each bound lay between the drop of a table and the creation of another of its name (18,143 and 18,340; 7,208 and 14,650). The check was left as it is, and the refusal is a known issue.

@@ -49,7 +49,8 @@ public record Policy(
         return new Policy(
                 context.get(Settings.QUERY_MAINTAINED_MEMORY)
                         .orElse(Runtime.getRuntime().maxMemory() / 5),
-                Runtime.getRuntime().availableProcessors() / 2.0, 0.005,
+                Runtime.getRuntime().availableProcessors() / 2.0,
+                0.005,
                 8,
                 Duration.ofMillis(50),
                 Duration.ofNanos(100),

@@ -14,7 +14,8 @@ class AccountTest {
     private final Account account = new Account(
             new Policy(
                     1 << 30,
-                    4, 0,
+                    4,
+                    0,
                     8,
                     Duration.ofMillis(50),
                     Duration.ofNanos(100),

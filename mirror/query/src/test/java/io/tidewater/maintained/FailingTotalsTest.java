@@ -42,7 +42,8 @@ class FailingTotalsTest {
         IntStream.rangeClosed(7001, 7005).forEach(account -> history.putOrder(account, account, 4));
         Policy never = new Policy(
                 0,
-                0, 0,
+                0,
+                0,
                 Integer.MAX_VALUE,
                 Duration.ZERO,
                 Duration.ZERO,

@@ -116,7 +116,8 @@ class LargeKeysTest {
     private static Policy noneCommon(long memoryBytes) {
         return new Policy(
                 memoryBytes,
-                EAGER.cores(), 0,
+                EAGER.cores(),
+                0,
                 8,
                 Duration.ZERO,
                 Duration.ZERO,

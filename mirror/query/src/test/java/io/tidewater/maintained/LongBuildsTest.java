@@ -269,7 +269,8 @@ class LongBuildsTest {
     private static Policy policy(long memoryBytes, Duration buildPerRow) {
         return new Policy(
                 memoryBytes,
-                1000, 0,
+                1000,
+                0,
                 1,
                 Duration.ZERO,
                 buildPerRow,

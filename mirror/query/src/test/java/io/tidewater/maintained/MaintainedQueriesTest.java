@@ -274,7 +274,8 @@ class MaintainedQueriesTest {
                 slow,
                 new Policy(
                         1 << 30,
-                        4, 0,
+                        4,
+                        0,
                         1,
                         Duration.ofHours(1),
                         Duration.ZERO,
@@ -413,7 +414,8 @@ class MaintainedQueriesTest {
     private static Policy policy(long memoryBytes, double cores, Duration credit) {
         return new Policy(
                 memoryBytes,
-                cores, 0,
+                cores,
+                0,
                 1,
                 Duration.ZERO,
                 Duration.ZERO,

@@ -45,7 +45,8 @@ class ShapeLimitsTest {
     private void start(long memoryBytes, int minRuns) throws SQLException {
         var policy = new Policy(
                 memoryBytes,
-                2, 0,
+                2,
+                0,
                 minRuns,
                 Duration.ZERO,
                 Duration.ZERO,

@@ -44,7 +44,8 @@ final class ShapedNode implements AutoCloseable {
     static Policy eager(Policy.Builds builds) {
         return new Policy(
                 1L << 30,
-                1000, 0,
+                1000,
+                0,
                 1,
                 Duration.ZERO,
                 Duration.ZERO,
