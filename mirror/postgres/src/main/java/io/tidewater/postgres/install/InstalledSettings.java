@@ -76,7 +76,7 @@ public record InstalledSettings(
     }
 
     void record(SourceConnection link) {
-        link.update("SELECT @mirror@.withdraw_headroom(), @mirror@.configure(?::jsonb)", Json.text(this));
+        link.update("SELECT @mirror@.reset_headroom(), @mirror@.configure(?::jsonb)", Json.text(this));
     }
 
     /**

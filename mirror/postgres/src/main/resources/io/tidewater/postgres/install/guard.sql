@@ -13,11 +13,16 @@ $$;
 -- It is read under the application's search path, so it spells out every schema.
 CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound () RETURNS boolean LANGUAGE sql AS 'SELECT true';
 
--- Whoever changes the bound calls this first.
+-- Whoever changes the bound calls one of these two first. This one is for installations, whose trials must not wait for another.
+CREATE OR REPLACE FUNCTION @mirror@.reset_headroom () RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS 'SELECT true';
+END $$;
+
 CREATE OR REPLACE FUNCTION @mirror@.withdraw_headroom () RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE;
-  CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS 'SELECT true';
+  PERFORM @mirror@.reset_headroom();
 END $$;
 
 -- Lets writers pass unchecked up to a place in the log that is at most half way to the bound, however the slot fares.
