@@ -474,3 +474,5 @@ All eight recorders ran side by side at `d6dcdfb3`, on seeds 1755300 to 1755304.
 
 `built-in` **failed** D15, with 23,381 commits, 10 faults and 12,811 right answers. Four reads of feeds got `72000` although no entry was missing.
 Each bound lay between the drop of a table and the creation of another of its name (18,143 and 18,340; 7,208 and 14,650). The check was left as it is, and the refusal is a known issue.
+
+At `272cbe52`, after the last fixes, all eight held on seeds 1838590 to 1838594. That refusal is not mended; these seeds did not meet it.
