@@ -10,12 +10,14 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
+import io.tidewater.base.peer.Standing;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.spread.PeerShares;
 import io.tidewater.follow.MirrorFollower;
 import io.tidewater.follow.ReadOptions;
 import io.tidewater.follow.agree.PeerPort;
+import io.tidewater.follow.call.LinkedPeers;
 import io.tidewater.maintained.MaintainedQueries;
 import io.tidewater.maintained.Policy;
 import io.tidewater.objects.ObjectStore;
@@ -41,9 +43,11 @@ import java.util.stream.Stream;
 /** Follows the mirror in the store, and answers SQL about it over the PostgreSQL protocol. */
 public final class QueryNode implements Node {
     private static final Duration STATUS_AGE = Duration.ofMillis(250);
+    private static final Duration STANDING_AGE = Duration.ofMillis(20);
 
     private final ClusterConfig config;
     private final PeerPort peerPort;
+    private final LinkedPeers peers;
     private final MirrorFollower mirror;
     private final QueryEngine engine;
     private final MaintainedQueries shapes;
@@ -61,6 +65,7 @@ public final class QueryNode implements Node {
     private QueryNode(NodeContext context, ObjectStore store) {
         config = context.config();
         peerPort = new PeerPort(context);
+        peers = new LinkedPeers(context, peerPort);
         mirror = MirrorFollower.start(context, store, peerPort);
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         engine.startWorker();
@@ -79,6 +84,7 @@ public final class QueryNode implements Node {
                 engine,
                 shapes,
                 users,
+                peers,
                 Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE));
         peerPort.offer(PeerShares.GREETING, (in, out) -> PeerShares.answer(in, out, backend.shareRunner()));
         server = PgServer.start(
@@ -97,6 +103,8 @@ public final class QueryNode implements Node {
                 peerPort,
                 QueryBackend.sessionThreads(),
                 () -> mirror.report().serving());
+        peers.announce(Suppliers.memoizeWithExpiration(
+                () -> report().serving() ? Standing.WHOLE : Standing.ABSENT, STANDING_AGE));
         userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);
     }
 
@@ -142,6 +150,7 @@ public final class QueryNode implements Node {
         userWatch.shutdownNow();
         warmUp.close();
         server.close();
+        peers.close();
         shapes.close();
         engine.close();
         mirror.close();

@@ -6,6 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.follow.Mirror;
@@ -78,6 +79,7 @@ final class ShapedNode implements AutoCloseable {
                                 mirror,
                                 Environment.SYSTEM,
                                 Duration.ofMinutes(1)),
+                        QueryPeers.NONE,
                         () -> ClusterStatus.of(List.of())));
     }
 

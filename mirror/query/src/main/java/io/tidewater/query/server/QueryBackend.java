@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.duckdb.CLibrary;
@@ -43,6 +44,7 @@ public final class QueryBackend implements Backend {
             QueryEngine engine,
             MaintainedQueries shapes,
             Users users,
+            QueryPeers peers,
             Supplier<ClusterStatus> status) {
         var maintained = new MaintainedAnswers(context, shapes, engine);
         CLibrary.expectThreads(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)));
@@ -53,6 +55,7 @@ public final class QueryBackend implements Backend {
                 new Router(context, engine, maintained, spread),
                 maintained,
                 users,
+                peers,
                 status,
                 new Translations(context.metrics()),
                 new Activity(context),

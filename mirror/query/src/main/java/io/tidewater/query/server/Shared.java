@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.follow.Mirror;
 import io.tidewater.query.activity.Activity;
 import io.tidewater.query.warm.Workload;
@@ -14,6 +15,7 @@ record Shared(
         Router router,
         MaintainedAnswers maintained,
         Users users,
+        QueryPeers peers,
         Supplier<ClusterStatus> status,
         Translations translations,
         Activity activity,

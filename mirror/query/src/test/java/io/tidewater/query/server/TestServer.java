@@ -9,6 +9,7 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.maintained.MaintainedQueries;
@@ -77,6 +78,7 @@ final class TestServer implements AutoCloseable {
                         engine,
                         new MaintainedQueries(mirror, new MemoryStore(), Environment.SYSTEM, Policy.of(context)),
                         users,
+                        QueryPeers.NONE,
                         () -> ClusterStatus.of(List.of(
                                 ClusterStatus.NodeStatus.of(self, DescriptionWait.report(context.config(), mirror))))));
     }

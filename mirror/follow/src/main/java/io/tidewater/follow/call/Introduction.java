@@ -1,0 +1,37 @@
+package io.tidewater.follow.call;
+
+import io.tidewater.base.Json;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.peer.CallKind.Traffic;
+import io.tidewater.base.peer.Standing;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What each end of a connection says first.
+ *
+ * @param others the peers that it is connected to. A node's file need not list those that were added after it started.
+ */
+record Introduction(Address self, Traffic traffic, Standing standing, List<Address> others) {
+    /** @param port the peer port */
+    record Address(String name, String host, int port) {
+        static Address of(NodeSpec node) {
+            return new Address(node.name(), node.host(), node.peerPort());
+        }
+    }
+
+    static Introduction read(DataInputStream in) throws IOException {
+        Frame frame = Frame.read(in);
+        if (frame.type() != Frame.Type.INTRODUCTION) {
+            throw frame.unexpected();
+        }
+        return Json.parse(frame.body(), Introduction.class);
+    }
+
+    void write(DataOutputStream out) throws IOException {
+        Frame.of(Frame.Type.INTRODUCTION, 0, Json.bytes(this)).write(out);
+        out.flush();
+    }
+}
