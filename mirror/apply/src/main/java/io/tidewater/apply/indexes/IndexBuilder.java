@@ -151,7 +151,8 @@ public final class IndexBuilder {
                                                     Lists.transform(
                                                             run.fileIds(), place -> requireNonNull(ids.get(place))),
                                                     run.parts(),
-                                                    run.links())))));
+                                                    run.links(),
+                                                    run.labelled())))));
         };
     }
 

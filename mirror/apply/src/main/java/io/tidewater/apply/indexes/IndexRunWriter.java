@@ -54,6 +54,7 @@ public final class IndexRunWriter {
     private final Ancestry ancestry;
     private final EntryLayout layout;
     private final Loads loads;
+    private final IndexRun.Labelled labelled;
 
     /** The index must fit its table and its ancestors in this state. */
     public IndexRunWriter(
@@ -72,6 +73,7 @@ public final class IndexRunWriter {
         ancestry = Ancestry.of(state, indexed, index.ancestors()).orElseThrow();
         layout = EntryLayout.of(table, index);
         loads = new Loads(bench.limits(), table, index);
+        labelled = IndexRun.Labelled.in(state);
     }
 
     public Outcome write(List<TargetFile> files, List<IndexRun> former) {
@@ -109,7 +111,7 @@ public final class IndexRunWriter {
             return new Outcome(Optional.empty(), List.copyOf(refused));
         }
         Sorted all = single ? sorted.getFirst() : mergeAll(sorted, threads);
-        return new Outcome(Optional.of(new IndexRun(fileIds, all.parts, all.links)), List.of());
+        return new Outcome(Optional.of(new IndexRun(fileIds, all.parts, all.links, labelled)), List.of());
     }
 
     /** A child's entries are always read from the files, so that they get the labels of today. */

@@ -15,11 +15,35 @@ import java.util.stream.Stream;
  * @param links for a child table, parts that have each pair of {@link Labels#LINK} and {@link Labels#LABEL} among the entries at
  *     least once, sorted by both
  */
-public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links) {
+public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links, Labelled labelled) {
+    /**
+     * When a child table's entries got their labels. Each has {@link Labels#NONE}, or the tenant of a parent that was live at
+     * some position from this one on.
+     *
+     * @param millis by the log's clock
+     */
+    public record Labelled(long position, long millis) {
+        public static final Labelled NEVER = new Labelled(0, 0);
+
+        public static Labelled in(MirrorState state) {
+            return new Labelled(state.applied().position().value(), state.clockMillis());
+        }
+
+        /** For the entries of both. */
+        public Labelled join(Labelled other) {
+            return new Labelled(Math.min(position, other.position), Math.min(millis, other.millis));
+        }
+    }
+
     public IndexRun {
         fileIds = List.copyOf(fileIds);
         parts = List.copyOf(parts);
         links = List.copyOf(links);
+        labelled = links.isEmpty() ? Labelled.NEVER : labelled;
+    }
+
+    public IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links) {
+        this(fileIds, parts, links, Labelled.NEVER);
     }
 
     /** A file is in one run of an index at most, so its first file names a run. */
@@ -52,22 +76,25 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> 
         return stored().map(DataFile::object);
     }
 
-    void writeTo(ByteOutput out) {
+    public void writeTo(ByteOutput out) {
         if (!links.isEmpty()) {
             out.writeVarLong(0); // A run has files, so this cannot be taken for their number.
             writeParts(links, out);
+            out.writeVarLong(labelled.position);
+            out.writeVarLong(labelled.millis);
         }
         out.writeList(fileIds, out::writeVarLong);
         writeParts(parts, out);
     }
 
-    static IndexRun readFrom(ByteInput in) {
+    public static IndexRun readFrom(ByteInput in) {
         List<Long> fileIds = in.readList(in::readVarLong);
         if (!fileIds.isEmpty()) {
             return new IndexRun(fileIds, readParts(in), List.of());
         }
         List<DataFile> links = readParts(in);
-        return new IndexRun(in.readList(in::readVarLong), readParts(in), links);
+        var labelled = new Labelled(in.readVarLong(), in.readVarLong());
+        return new IndexRun(in.readList(in::readVarLong), readParts(in), links, labelled);
     }
 
     private static void writeParts(List<DataFile> parts, ByteOutput out) {
