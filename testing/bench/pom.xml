@@ -23,4 +23,14 @@
       <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>portals</directory>
+        <includes>
+          <include>kestrel/*.sql</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

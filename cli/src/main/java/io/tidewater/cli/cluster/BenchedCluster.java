@@ -54,6 +54,15 @@ public final class BenchedCluster implements Cluster {
     }
 
     @Override
+    public Connection queryNode(int node, Properties options) throws SQLException {
+        return DriverManager.getConnection(
+                balancer.map(front -> addresses.mirrorJdbcUrl("live", front))
+                        .orElseGet(() -> addresses.mirrorJdbcUrl(
+                                "live", cluster.config().nodes(Role.QUERY).get(node))),
+                options);
+    }
+
+    @Override
     public boolean hasBuiltInSource() {
         return !cluster.config().nodes(Role.SOURCE).isEmpty();
     }
@@ -66,6 +75,11 @@ public final class BenchedCluster implements Cluster {
     @Override
     public void pauseApply(boolean paused) {
         cluster.pauseApply(paused);
+    }
+
+    @Override
+    public void stop(String node) {
+        cluster.stop(node);
     }
 
     @Override

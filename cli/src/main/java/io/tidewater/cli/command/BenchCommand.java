@@ -10,13 +10,16 @@ import io.tidewater.bench.RunOptions;
 import io.tidewater.bench.Scenario;
 import io.tidewater.bench.dashboard.HistoryQuery;
 import io.tidewater.bench.kestrel.Workload;
+import io.tidewater.bench.portal.PortalOptions;
 import io.tidewater.bench.scenario.AdHoc;
 import io.tidewater.bench.scenario.DeepBacklog;
 import io.tidewater.bench.scenario.Drain;
 import io.tidewater.bench.scenario.Endurance;
 import io.tidewater.bench.scenario.GiantTransaction;
 import io.tidewater.bench.scenario.MainJob;
+import io.tidewater.bench.scenario.Maintenance;
 import io.tidewater.bench.scenario.OneFailedNode;
+import io.tidewater.bench.scenario.PortalJob;
 import io.tidewater.bench.scenario.Ramp;
 import io.tidewater.bench.scenario.RetentionBound;
 import io.tidewater.chaos.fault.Network;
@@ -54,11 +57,14 @@ import picocli.CommandLine.Parameters;
             "%nExamples:",
             "  tidewater bench --rate 500 --analysts 10 --start-rows 1M --warm-up 10s --duration 1m",
             "  tidewater bench --variant lived_in --start-rows 300M --history-queries h1,h2,h3",
+            "  tidewater bench portal --queries 500 --rate 500 --start-rows 5M --warm-up 20s --duration 1m",
             "  tidewater bench giant --rows 5M"
         })
 public final class BenchCommand implements Callable<Integer> {
     enum Name {
         MAIN,
+        PORTAL,
+        MAINTENANCE,
         GIANT,
         BACKLOG,
         DRAIN,
@@ -72,14 +78,33 @@ public final class BenchCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "SCENARIO",
-            description = "main (the default), giant, backlog, drain, endurance, bound, failure, ramp or adhoc.")
+            description =
+                    "main (the default), portal, giant, backlog, drain, endurance, bound, failure, maintenance, ramp or adhoc.")
     Name name = Name.MAIN;
 
     @Option(names = "--rate", description = "Commits offered each second (default: 25000).")
     int rate = 25_000;
 
-    @Option(names = "--analysts", description = "Dashboards, each sending one query a second (default: 200).")
-    int analysts = 200;
+    @Option(
+            names = "--analysts",
+            description = "Dashboards, each sending one query a second (default: 200, or none beside the portal).")
+    @Nullable
+    Integer analysts;
+
+    @Option(
+            names = "--queries",
+            description = "The portal's queries of tenants each second, in any scenario (default: none; portal 10000).")
+    @Nullable
+    Integer queries;
+
+    @Option(names = "--analyses", description = "The portal's queries across all tenants each second (default: 5).")
+    double analyses = 5;
+
+    @Option(
+            names = "--templates-seed",
+            description = "Decides which of the portal's templates are popular (default: the seed).")
+    @Nullable
+    Long templatesSeed;
 
     @Option(
             names = "--start-rows",
@@ -100,8 +125,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--history-timeout", description = "For each of h1 to h4; h5 gets 30 times this (default: 10s).")
     Duration historyTimeout = Duration.ofSeconds(10);
 
-    @Option(names = "--training", description = "Queries with other parameters before any traffic (default: none).")
-    Duration training = Duration.ZERO;
+    @Option(
+            names = "--training",
+            description =
+                    "Queries with other parameters before any traffic (default: none; with the portal, until it is indexed).")
+    @Nullable
+    Duration training;
 
     @Option(
             names = "--drivers",
@@ -183,6 +212,7 @@ public final class BenchCommand implements Callable<Integer> {
             throw new UserError("--history-timeout must be between 1s and 1m.");
         }
         Workload workload = workload(scenario);
+        Optional<PortalOptions> portal = portal(workload);
         Map<String, String> settings = new HashMap<>(scenario.settings());
         if (workload.isLivedIn()) {
             settings.put(
@@ -194,10 +224,37 @@ public final class BenchCommand implements Callable<Integer> {
                 network,
                 Optional.ofNullable(balancer));
         var options = new RunOptions(
-                training, warmUp, historyQueries, historyTimeout, drivers, Optional.ofNullable(timeline));
+                Objects.requireNonNullElse(training, hasPortal() ? Duration.ofHours(1) : Duration.ZERO),
+                warmUp,
+                historyQueries,
+                historyTimeout,
+                drivers,
+                Optional.ofNullable(timeline),
+                portal);
         Report report = Run.execute(benched, workload, scenario, options);
         report.print(System.out);
         return report.passed() ? 0 : 1;
+    }
+
+    private boolean hasPortal() {
+        return name == Name.PORTAL || queries != null;
+    }
+
+    private Optional<PortalOptions> portal(Workload workload) {
+        if (!hasPortal()) {
+            if (workload.analysts() == 0) {
+                throw new UserError("A run needs at least 1 analyst, or --queries.");
+            }
+            return Optional.empty();
+        }
+        if (tables < PortalOptions.FEWEST_TABLES) {
+            throw new UserError("The portal needs at least %d tables.".formatted(PortalOptions.FEWEST_TABLES));
+        }
+        return Optional.of(new PortalOptions(
+                Objects.requireNonNullElse(queries, 10_000),
+                analyses,
+                Objects.requireNonNullElse(templatesSeed, workload.seed()),
+                Path.of("/usr/lib/postgresql/15/bin")));
     }
 
     /** A cluster that has a history decides the seed and the starting rows. */
@@ -212,6 +269,12 @@ public final class BenchCommand implements Callable<Integer> {
                 && variants.contains(Workload.Variant.LIVED_IN)
                 && (LocalCluster.exists(cluster.dir) || cluster.shape.source != null)) {
             throw new UserError("lived_in needs a new cluster with the built-in source, or one with source.base_rows.");
+        }
+        if (name == Name.PORTAL
+                && !LocalCluster.exists(cluster.dir)
+                && cluster.shape.source == null
+                && !variants.contains(Workload.Variant.UUID_KEYS)) {
+            variants.add(Workload.Variant.LIVED_IN);
         }
         HistoryName fallback = history.orElseGet(
                 () -> new HistoryName(100_000_000, ThreadLocalRandom.current().nextLong(1L << 48)));
@@ -228,7 +291,7 @@ public final class BenchCommand implements Callable<Integer> {
         return new Workload(
                 chosen.seed(),
                 rate,
-                analysts,
+                Objects.requireNonNullElse(analysts, hasPortal() ? 0 : 200),
                 chosen.rows(),
                 tables,
                 variants,
@@ -249,6 +312,8 @@ public final class BenchCommand implements Callable<Integer> {
         Duration phase = Objects.requireNonNullElse(duration, Duration.ofSeconds(30));
         return switch (name) {
             case MAIN -> new MainJob(Objects.requireNonNullElse(duration, Duration.ofMinutes(5)));
+            case PORTAL -> new PortalJob(new MainJob(Objects.requireNonNullElse(duration, Duration.ofMinutes(5))));
+            case MAINTENANCE -> new Maintenance(phase);
             case ENDURANCE -> new Endurance(Objects.requireNonNullElse(duration, Duration.ofMinutes(30)));
             case GIANT -> new GiantTransaction(phase, Objects.requireNonNullElse(rows, 5_000_000L));
             case BACKLOG -> new DeepBacklog(phase, Objects.requireNonNullElse(rows, 30_000_000L));

@@ -19,12 +19,17 @@ public interface Cluster {
     /** Connects to {@code live} or {@code applied}, trying the query nodes in turn from the one at {@code first}. */
     Connection mirror(String database, int first, Properties options) throws SQLException;
 
+    /** Connects to {@code live} on that node alone. */
+    Connection queryNode(int node, Properties options) throws SQLException;
+
     /** A real PostgreSQL does not tell a client the exact position of its commit. */
     boolean hasBuiltInSource();
 
     ClusterStatus status();
 
     void pauseApply(boolean paused);
+
+    void stop(String node);
 
     void kill(String node);
 

@@ -1,6 +1,7 @@
 package io.tidewater.bench;
 
 import io.tidewater.bench.dashboard.HistoryQuery;
+import io.tidewater.bench.portal.PortalOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,8 +22,9 @@ public record RunOptions(
         Set<HistoryQuery> historyQueries,
         Duration historyTimeout,
         List<InetSocketAddress> drivers,
-        Optional<Path> timelineFile) {
+        Optional<Path> timelineFile,
+        Optional<PortalOptions> portal) {
     /** Dashboards alone, from the first moment. */
-    public static final RunOptions PLAIN =
-            new RunOptions(Duration.ZERO, Duration.ZERO, Set.of(), Duration.ZERO, List.of(), Optional.empty());
+    public static final RunOptions PLAIN = new RunOptions(
+            Duration.ZERO, Duration.ZERO, Set.of(), Duration.ZERO, List.of(), Optional.empty(), Optional.empty());
 }

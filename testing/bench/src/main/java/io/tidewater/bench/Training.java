@@ -15,27 +15,37 @@ import io.tidewater.bench.measure.Figures;
 import io.tidewater.bench.measure.HistoryFigures;
 import io.tidewater.bench.measure.Spread;
 import io.tidewater.bench.measure.Timeline;
+import io.tidewater.bench.portal.PortalCrowd;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The run's queries with other parameters, so that the mirror can build what it would for a user. Nothing is written
  * meanwhile, so it may last as long as that takes without filling the source's disk.
  *
+ * <p>With the portal it ends early, once the indexes have been complete for a while.
+ *
+ * @param indexedAfterSeconds when the indexes last changed
  * @param bytesWritten to the store, by all nodes
  */
 record Training(
         double seconds,
+        double indexedAfterSeconds,
         long bytesWritten,
         long storeBytesBefore,
         long storeBytesAfter,
         Spread dashboardMs,
         Map<HistoryQuery, HistoryFigures> history) {
     private static final int MOST_ANALYSTS = 200;
-    private static final long PROGRESS = 20 * Micros.SECOND;
+    private static final int MOST_PORTAL_QUERIES = 200;
+    private static final Duration PROGRESS = Duration.ofSeconds(10);
+    private static final long SETTLED = 25 * Micros.SECOND;
 
     static Training run(Cluster cluster, Workload measured, Facts facts, RunOptions options, Consumer<String> wrong) {
         System.out.println("Training for " + options.training().toSeconds() + " s.");
@@ -50,37 +60,53 @@ record Training(
                 readings,
                 options.historyQueries(),
                 options.historyTimeout());
+        Optional<PortalCrowd> portal =
+                options.portal().map(load -> new PortalCrowd(cluster, load.atMost(MOST_PORTAL_QUERIES), readings));
         var timeline = new Timeline();
         timeline.record(cluster.status());
         long start = Micros.now();
         crowd.begin(start, RowClock.stoppedAt(facts.historyEnd()));
         historians.begin(start);
         long end = start + Micros.of(options.training());
-        while (Micros.now() < end) {
-            Micros.sleepUntil(Math.min(end, Micros.now() + PROGRESS));
-            System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes(cluster));
+        portal.ifPresent(visitors -> visitors.begin(start, RowClock.stoppedAt(facts.historyEnd()), Duration.ZERO));
+        var indexes = new Indexes(false, "");
+        long changed = start;
+        while (Micros.now() < end && !(portal.isPresent() && indexes.areComplete && Micros.now() > changed + SETTLED)) {
+            Micros.sleepUntil(Math.min(end, Micros.now() + Micros.of(PROGRESS)));
+            Indexes before = indexes;
+            indexes = Indexes.of(cluster);
+            changed = indexes.equals(before) ? changed : Micros.now();
+            System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes.description);
+            portal.ifPresent(visitors -> System.out.println("        " + visitors.progress(PROGRESS)));
         }
+        portal.ifPresent(PortalCrowd::stop);
         historians.stop();
         crowd.stop();
         timeline.record(cluster.status());
         List<Timeline.Sample> ends = timeline.between(start, Micros.now());
         return new Training(
                 Figures.rounded(Micros.secondsSince(start)),
+                Figures.rounded((changed - start) / (double) Micros.SECOND),
                 Math.round(Timeline.growth(ends, Gauges.BYTES_CREATED, Role.values())),
                 Timeline.peak(ends.subList(0, 1), ClusterStatus::storeBytes),
                 Timeline.peak(ends.subList(1, 2), ClusterStatus::storeBytes),
-                Figures.waits(readings.reads().stream()),
+                Figures.waits(
+                        Stream.concat(readings.reads().stream(), portal.stream().flatMap(PortalCrowd::dashboards))),
                 HistoryFigures.of(historians.asked().stream()));
     }
 
-    private static String indexes(Cluster cluster) {
-        try (Connection applied = cluster.mirror("applied")) {
-            return "Indexes, with runs, bytes and rows: "
-                    + Sql.rows(
-                            applied,
-                            "SELECT column_name, runs, bytes, covered_rows, target_rows FROM tidewater.indexes");
-        } catch (SQLException e) {
-            return "The indexes cannot be listed: " + e.getMessage();
+    private record Indexes(boolean areComplete, String description) {
+        static Indexes of(Cluster cluster) {
+            try (Connection applied = cluster.mirror("applied", 0, Sql.impatient(PROGRESS))) {
+                List<List<Object>> rows = Sql.rows(
+                        applied,
+                        "SELECT table_name, column_name, runs, bytes, target_rows - covered_rows FROM tidewater.indexes ORDER BY 1, 2, 4");
+                return new Indexes(
+                        rows.stream().allMatch(row -> row.getLast().equals(0L)),
+                        "Indexes, with runs, bytes and rows to go: " + rows);
+            } catch (SQLException e) {
+                return new Indexes(false, "The indexes cannot be listed: " + e.getMessage());
+            }
         }
     }
 }

@@ -24,13 +24,7 @@ public final class AnswerChecker {
         this.violations = violations;
         this.facts = facts;
         this.atStart = atStart;
-        ticketsByPosition = IntStream.range(0, ledger.size())
-                .parallel()
-                .filter(ledger::committed)
-                .boxed()
-                .sorted(Comparator.comparingLong(ledger::position))
-                .mapToInt(Integer::intValue)
-                .toArray();
+        ticketsByPosition = ledger.committedByPosition();
     }
 
     /** Returns the model's counts and sums after the last commit. Call it once. */

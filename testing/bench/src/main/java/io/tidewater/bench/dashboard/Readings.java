@@ -40,12 +40,17 @@ public final class Readings {
         List<List<Object>> rows =
                 Sql.rows(live, question.sql(), question.parameters(facts).toArray());
         long position = Sql.position(live);
-        if (position < floor) {
-            violation("%s read position %d after a read of %d had finished.".formatted(question, position, floor));
-        }
-        reached(position);
+        finished(question, position, floor);
         reservoirs.computeIfAbsent(kind, _ -> new Reservoir()).offer(new Answer(question, position, rows));
         return position;
+    }
+
+    /** @param floor the {@link #highestPosition} before the read began */
+    public void finished(Object read, long position, long floor) {
+        if (position < floor) {
+            violation("%s read position %d after a read of %d had finished.".formatted(read, position, floor));
+        }
+        reached(position);
     }
 
     /** A read of this position has finished. */

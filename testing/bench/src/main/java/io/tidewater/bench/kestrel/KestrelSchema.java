@@ -67,7 +67,17 @@ public final class KestrelSchema {
                 + (copy == 0 ? "" : "_" + copy);
     }
 
-    static <E extends Exception> void customer(Row<E> row, Facts facts, int customer) throws E {
+    public static <E extends Exception> void otherRow(Row<E> row, Facts facts, OtherRows.Entry entry) throws E {
+        row.key(entry.id())
+                .integer(facts.depot(entry.shipment()))
+                .text(facts.trackingCode(entry.shipment()))
+                .text("Recorded at the gate in " + facts.origin(entry.shipment()))
+                .hundredths(entry.cents())
+                .time(entry.time())
+                .end();
+    }
+
+    public static <E extends Exception> void customer(Row<E> row, Facts facts, int customer) throws E {
         row.integer(customer)
                 .text(facts.origin(customer) + " Trading " + customer)
                 .text(facts.destination(customer))
@@ -78,7 +88,7 @@ public final class KestrelSchema {
     }
 
     /** Writes the shipment, then its line items, then its invoice. */
-    static <E extends Exception> void booking(
+    public static <E extends Exception> void booking(
             Row<E> shipments, Row<E> lineItems, Row<E> invoices, Facts facts, Shipment shipment) throws E {
         shipment(shipments, facts, shipment);
         for (int line = 1, lines = facts.lines(shipment.number()); line <= lines; line++) {

@@ -1,10 +1,12 @@
 package io.tidewater.bench.kestrel;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** Every commit offered, by its place in the schedule, with its outcome. It is kept in arrays, which cost the collector nothing. */
 public final class Ledger {
@@ -54,6 +56,16 @@ public final class Ledger {
     /** Whether it is known to have committed, with or without an acknowledgement. */
     public boolean committed(int ticket) {
         return position(ticket) > 0;
+    }
+
+    public int[] committedByPosition() {
+        return IntStream.range(0, size())
+                .parallel()
+                .filter(this::committed)
+                .boxed()
+                .sorted(Comparator.comparingLong(this::position))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     public long position(int ticket) {

@@ -1,7 +1,5 @@
 package io.tidewater.bench.kestrel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidewater.base.Environment;
 import io.tidewater.bench.Cluster;
 import io.tidewater.bench.Sql;
@@ -13,8 +11,6 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 
 /** Creates Kestrel's tables and gives them their history: with {@code COPY}, each shipment whole in one transaction, or as files. */
 public final class Loader {
@@ -143,7 +139,7 @@ public final class Loader {
                     table.sendTo(source);
                 }
                 source.commit();
-                tables.forEach(table -> table.text.setLength(0));
+                tables.forEach(CopyText::clear);
                 return;
             } catch (SQLException e) {
                 if (!"53000".equals(e.getSQLState()) || attempt == MAX_ATTEMPTS) {
@@ -153,68 +149,6 @@ public final class Loader {
                 Environment.SYSTEM.sleep(
                         Duration.ofMillis(Environment.SYSTEM.random().nextInt(1000)));
             }
-        }
-    }
-
-    /** Kestrel's text needs no escapes. */
-    private static final class CopyText implements KestrelSchema.Row<RuntimeException> {
-        private final StringBuilder text = new StringBuilder();
-        private long lastTime;
-        private String lastTimeText = "";
-        private final String table;
-
-        CopyText(String table) {
-            this.table = table;
-        }
-
-        @Override
-        public CopyText key(Object key) {
-            return text(key.toString());
-        }
-
-        @Override
-        public CopyText integer(int value) {
-            text.append(value).append('\t');
-            return this;
-        }
-
-        @Override
-        public CopyText text(String value) {
-            text.append(value).append('\t');
-            return this;
-        }
-
-        @Override
-        public CopyText hundredths(long value) {
-            text.append(value / 100)
-                    .append('.')
-                    .append(value / 10 % 10)
-                    .append(value % 10)
-                    .append('\t');
-            return this;
-        }
-
-        @Override
-        public CopyText time(long micros) {
-            if (micros != lastTime) {
-                lastTime = micros;
-                lastTimeText = Micros.time(micros).toLocalDateTime().toString().replace('T', ' ') + "+00";
-            }
-            return text(lastTimeText);
-        }
-
-        @Override
-        public void end() {
-            text.setCharAt(text.length() - 1, '\n');
-        }
-
-        void sendTo(Connection source) throws SQLException {
-            byte[] bytes = text.toString().getBytes(UTF_8);
-            CopyIn copy = source.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN");
-            for (int at = 0; at < bytes.length; at += 1 << 16) {
-                copy.writeToCopy(bytes, at, Math.min(1 << 16, bytes.length - at));
-            }
-            copy.endCopy();
         }
     }
 }

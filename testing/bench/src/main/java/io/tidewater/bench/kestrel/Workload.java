@@ -37,8 +37,9 @@ public record Workload(
     }
 
     public Workload {
-        if (rate < 1 || rate > 500_000 || analysts < 1 || tables < FEWEST_TABLES) {
-            throw new UserError("A run needs a rate between 1 and 500,000, at least 1 analyst, and at least 5 tables.");
+        if (rate < 1 || rate > 500_000 || analysts < 0 || tables < FEWEST_TABLES) {
+            throw new UserError(
+                    "A run needs a rate between 1 and 500,000, at least 5 tables, and no negative number of analysts.");
         }
         if (startRows > MOST_START_ROWS) {
             throw new UserError("A run starts from 40B rows at most.");

@@ -6,7 +6,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -16,8 +15,6 @@ import java.util.stream.IntStream;
  * collector would have to scan.
  */
 final class Writer {
-    private static final int OTHER_ROW_IDS = 200_000;
-
     /** The SQL, which all writers share. */
     static final class Statements {
         private final List<String> bookingsByLines;
@@ -71,20 +68,13 @@ final class Writer {
     }
 
     /** Adds one to three rows of another table to the next commit. They are locked in order, and before any shipment. */
-    void writeOtherRows(String table, Commit commit, RandomGenerator random) throws SQLException {
-        int rows = random.nextInt(1, 4);
-        try (PreparedStatement upsert = source.prepareStatement(insert(table, rows, 6)
-                + " ON CONFLICT (id) DO UPDATE SET amount = excluded.amount, recorded_at = excluded.recorded_at")) {
+    void writeOtherRows(OtherRows.Write write) throws SQLException {
+        try (PreparedStatement upsert = source.prepareStatement(
+                insert(write.table(), write.entries().size(), 6)
+                        + " ON CONFLICT (id) DO UPDATE SET amount = excluded.amount, recorded_at = excluded.recorded_at")) {
             var parameters = new Parameters(upsert);
-            long first = random.nextInt(OTHER_ROW_IDS);
-            for (int row = 0; row < rows; row++) {
-                parameters
-                        .key(first + row)
-                        .integer(facts.depot(commit.shipment()))
-                        .text(facts.trackingCode(commit.shipment()))
-                        .text("Recorded at the gate in " + facts.origin(commit.shipment()))
-                        .hundredths(random.nextInt(100_000))
-                        .time(commit.time());
+            for (OtherRows.Entry entry : write.entries()) {
+                KestrelSchema.otherRow(parameters, facts, entry);
             }
             upsert.executeUpdate();
         }

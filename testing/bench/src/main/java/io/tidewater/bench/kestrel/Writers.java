@@ -4,11 +4,11 @@ import io.tidewater.base.Environment;
 import io.tidewater.bench.Cluster;
 import io.tidewater.bench.Sql;
 import io.tidewater.bench.Threads;
-import io.tidewater.bench.Zipf;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -19,7 +19,6 @@ import java.util.random.RandomGenerator;
 
 /** Offers commits on a fixed schedule, whether or not the source keeps up. A commit that fails is not tried again. */
 public final class Writers {
-    private static final double OTHER_TABLE_SHARE = 0.1;
     private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
     private static final Duration BETWEEN_LOGINS = Duration.ofMillis(5);
@@ -28,7 +27,7 @@ public final class Writers {
     private final Workload workload;
     private final Facts facts;
     private final Population population;
-    private final Zipf otherTables;
+    private final OtherRows otherRows;
     private final Writer.Statements statements;
     private final RowClock clock;
     private final Ledger ledger;
@@ -45,7 +44,7 @@ public final class Writers {
         this.workload = workload;
         this.facts = facts;
         this.population = population;
-        otherTables = new Zipf(workload.otherTables(), 1.1);
+        otherRows = new OtherRows(workload);
         statements = new Writer.Statements(cluster.hasBuiltInSource());
         ledger = new Ledger(start, workload.rate(), clock);
         dispatcher = new Dispatcher(ledger);
@@ -109,8 +108,9 @@ public final class Writers {
         Commit commit = population.next(random, clock.at(ledger.due(ticket)));
         ledger.offer(ticket, commit);
         try {
-            if (random.nextDouble() < OTHER_TABLE_SHARE) {
-                writer.writeOtherRows(KestrelSchema.otherTable(otherTables.rank(random.nextLong())), commit, random);
+            Optional<OtherRows.Write> other = otherRows.of(commit);
+            if (other.isPresent()) {
+                writer.writeOtherRows(other.get());
             }
             long position = writer.send(commit);
             ledger.acknowledge(ticket, position);

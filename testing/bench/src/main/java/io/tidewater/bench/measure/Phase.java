@@ -42,11 +42,17 @@ public record Phase(
                 "  commits     %,d/s (%,d rows/s), %.2f%% acknowledged; %s; longest gap %,d ms"
                         .formatted(commitsPerSecond, rowsPerSecond, 100 * acknowledgedShare, commitMs, writeOutageMs),
                 "  dashboards  %,d queries, %,d failed; %s".formatted(queries, failedQueries, dashboardMs),
-                "  panels      p50 %s, p99 %s"
-                        .formatted(
-                                panelMs.stream().map(Spread::p50).toList(),
-                                panelMs.stream().map(Spread::p99).toList()),
-                history.entrySet().stream()
+                (panelMs.stream().allMatch(panel -> panel.max() == 0)
+                                ? ""
+                                : "  panels      p50 %s, p99 %s\n"
+                                        .formatted(
+                                                panelMs.stream()
+                                                        .map(Spread::p50)
+                                                        .toList(),
+                                                panelMs.stream()
+                                                        .map(Spread::p99)
+                                                        .toList()))
+                        + history.entrySet().stream()
                                 .map(query -> "  %-12s%s\n".formatted(query.getKey(), query.getValue()))
                                 .collect(Collectors.joining())
                         + "  staleness   " + stalenessMs,

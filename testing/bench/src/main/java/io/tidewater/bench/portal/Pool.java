@@ -14,6 +14,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -27,26 +29,44 @@ public final class Pool implements AutoCloseable {
     /** @param nanos the time on the connection */
     public record Exchange(Reply reply, long nanos) {}
 
+    public interface Connector {
+        Connection connect(Properties options) throws SQLException;
+    }
+
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
-    private final Properties login = new Properties();
-    private final String jdbcUrl;
+    private final Set<Connection> all = ConcurrentHashMap.newKeySet();
+    private final Connector connector;
     private final boolean isSecured;
     private final Semaphore turns;
     private final Duration timeout;
+    private volatile boolean closed;
 
     /** @param url for libpq, with a user */
     public Pool(URI url, int size, Duration timeout) throws SQLException {
+        this(options -> logIn(url, options), url.getUserInfo().split(":", 2)[0].equals(TENANTS_ROLE), size, timeout);
+    }
+
+    /** @param isSecured whether the server is told each query's viewer */
+    public Pool(Connector connector, boolean isSecured, int size, Duration timeout) throws SQLException {
+        this.connector = connector;
+        this.isSecured = isSecured;
         this.timeout = timeout;
-        String[] user = url.getUserInfo().split(":", 2);
-        login.setProperty("user", user[0]);
-        login.setProperty("password", user[user.length - 1]);
-        login.setProperty("socketTimeout", Long.toString(timeout.plusSeconds(5).toSeconds()));
-        jdbcUrl = "jdbc:" + url.toString().replace(url.getRawUserInfo() + "@", "");
-        isSecured = user[0].equals(TENANTS_ROLE);
         turns = new Semaphore(size, true);
-        for (int i = 0; i < size; i++) {
-            idle.push(connect());
+        try {
+            for (int i = 0; i < size; i++) {
+                idle.push(connect());
+            }
+        } catch (SQLException e) {
+            close();
+            throw e;
         }
+    }
+
+    private static Connection logIn(URI url, Properties options) throws SQLException {
+        String[] user = url.getUserInfo().split(":", 2);
+        options.setProperty("user", user[0]);
+        options.setProperty("password", user[user.length - 1]);
+        return DriverManager.getConnection("jdbc:" + url.toString().replace(url.getRawUserInfo() + "@", ""), options);
     }
 
     /** @param due by {@link System#nanoTime}. A request that finds no connection within the time-out from then is not sent. */
@@ -83,7 +103,14 @@ public final class Pool implements AutoCloseable {
     }
 
     private Connection connect() throws SQLException {
-        Connection connection = DriverManager.getConnection(jdbcUrl, login);
+        if (closed) {
+            throw new SQLException("The pool is closed.", "08003");
+        }
+        var options = new Properties();
+        options.setProperty(
+                "socketTimeout", Long.toString(timeout.plusSeconds(5).toSeconds()));
+        Connection connection = connector.connect(options);
+        all.add(connection);
         Sql.run(connection, "SET statement_timeout = " + timeout.toMillis());
         return connection;
     }
@@ -116,12 +143,15 @@ public final class Pool implements AutoCloseable {
                 idle.push(connection);
             }
         } catch (SQLException _) {
+            all.remove(connection);
             Sql.abandon(connection);
         }
     }
 
+    /** Also ends the queries that are running. */
     @Override
     public void close() {
-        idle.forEach(Sql::abandon);
+        closed = true;
+        all.forEach(Sql::abandon);
     }
 }

@@ -1,5 +1,8 @@
 package io.tidewater.bench.portal;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -7,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -36,6 +41,21 @@ public record Template(String name, boolean ofAnalyst, boolean isNovel, String t
                     .expand(Map.of(), all);
         }
         return all;
+    }
+
+    /** The templates whose runs took the most time, each with its share. */
+    static <T> List<String> costliest(List<T> runs, Function<T, Template> template, ToLongFunction<T> time, int count) {
+        double all = (double) runs.stream().mapToLong(time).sum();
+        return runs.stream()
+                .collect(groupingBy(template.andThen(Template::name), summingLong(time)))
+                .entrySet()
+                .stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(count)
+                .map(each -> "%s %d%%"
+                        .formatted(
+                                each.getKey(), Math.round(100 * each.getValue().doubleValue() / all)))
+                .toList();
     }
 
     private void expand(Map<String, Integer> chosen, List<Template> all) {

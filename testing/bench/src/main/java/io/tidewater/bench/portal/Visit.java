@@ -2,7 +2,6 @@ package io.tidewater.bench.portal;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.summingLong;
 
 import io.tidewater.bench.measure.Spread;
 import java.util.Comparator;
@@ -48,17 +47,7 @@ public record Visit(List<Sample> samples, List<Answer> answers, boolean collapse
 
     /** The templates that spent the most time on connections, each with its share. */
     public List<String> costliest(int count) {
-        double all = (double) samples.stream().mapToLong(Sample::serviceNanos).sum();
-        return samples.stream()
-                .collect(groupingBy(sample -> sample.template.name(), summingLong(Sample::serviceNanos)))
-                .entrySet()
-                .stream()
-                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-                .limit(count)
-                .map(each -> "%s %d%%"
-                        .formatted(
-                                each.getKey(), Math.round(100 * each.getValue().doubleValue() / all)))
-                .toList();
+        return Template.costliest(samples, Sample::template, Sample::serviceNanos, count);
     }
 
     /** The kept answers of the one position that has the most. */

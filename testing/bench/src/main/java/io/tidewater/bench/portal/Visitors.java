@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
@@ -52,17 +53,36 @@ public final class Visitors {
         }
     }
 
+    /**
+     * @param seconds into the visit
+     * @param due by {@link System#nanoTime}
+     */
+    record Page(int tenant, boolean ofAnalyst, double seconds, long due) {}
+
+    /** What is visited. */
+    interface Site {
+        /** The tenants' queries each second, so far into the visit. */
+        double rate(double seconds);
+
+        boolean isOpen(double seconds, int unanswered);
+
+        Instant now();
+
+        /** Returns what asks the page's queries, each on a thread of its own. */
+        Consumer<Request> open(Page page);
+    }
+
     private final Audience audience;
     private final Random random;
     private final Mix panels;
     private final Mix analyses;
 
-    /** The seed also decides which templates are popular. */
-    public Visitors(List<Template> templates, Audience audience, long seed) {
+    /** @param ranksSeed decides which templates are popular */
+    public Visitors(List<Template> templates, Audience audience, long ranksSeed, long visitsSeed) {
         this.audience = audience;
-        random = new Random(seed);
+        random = new Random(visitsSeed);
         List<Template> ranked = new ArrayList<>(templates);
-        Collections.shuffle(ranked, random);
+        Collections.shuffle(ranked, new Random(ranksSeed));
         panels = new Mix(
                 ranked.stream().filter(template -> !template.ofAnalyst()).toList(), NOVEL_PANELS);
         analyses = new Mix(ranked.stream().filter(Template::ofAnalyst).toList(), NOVEL_ANALYSES);
@@ -70,48 +90,78 @@ public final class Visitors {
 
     /** @param rate the tenants' queries each second */
     public Visit visit(Pools server, int rate, Duration length) {
-        double arrivals = (double) rate / PANELS + audience.analysesPerSecond;
-        double seconds = length.toMillis() / 1e3;
-        double at = random.nextExponential() / arrivals;
+        double end = length.toMillis() / 1e3;
         Queue<Visit.Sample> samples = new ConcurrentLinkedQueue<>();
         Queue<Visit.Answer> answers = new ConcurrentLinkedQueue<>();
+        double ended = visit(new Site() {
+            @Override
+            public double rate(double seconds) {
+                return rate;
+            }
+
+            @Override
+            public boolean isOpen(double seconds, int unanswered) {
+                return seconds < end && unanswered < COLLAPSE_SECONDS * (rate + audience.analysesPerSecond);
+            }
+
+            @Override
+            public Instant now() {
+                return Instant.now();
+            }
+
+            @Override
+            public Consumer<Request> open(Page page) {
+                boolean keeps = Math.abs(page.seconds - end / 2) < KEPT_SECONDS / 2;
+                return request -> {
+                    Pool.Exchange exchange = server.of(request.template()).ask(request, page.due, keeps);
+                    long wait = System.nanoTime() - page.due;
+                    samples.add(new Visit.Sample(
+                            request.template(), page.tenant, wait, exchange.nanos(), failure(exchange.reply(), wait)));
+                    if (keeps && exchange.reply() instanceof Reply.Rows rows) {
+                        answers.add(new Visit.Answer(request, rows));
+                    }
+                };
+            }
+        });
+        return new Visit(List.copyOf(samples), List.copyOf(answers), ended < end);
+    }
+
+    /** Returns, once all queries have ended, after how many seconds the site closed. */
+    double visit(Site site) {
         var open = new AtomicInteger();
         long start = System.nanoTime();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (;
-                    at < seconds && open.get() < COLLAPSE_SECONDS * (rate + audience.analysesPerSecond);
-                    at += random.nextExponential() / arrivals) {
-                long due = start + (long) (at * 1e9);
-                boolean keeps = Math.abs(at - seconds / 2) < KEPT_SECONDS / 2;
-                int tenant = audience.viewer.applyAsInt(random);
-                Set<Template> page = random.nextDouble() < audience.analysesPerSecond / arrivals
-                        ? analyses.draw(1, random)
-                        : panels.draw(PANELS, random);
-                while (System.nanoTime() < due) {
-                    LockSupport.parkNanos(due - System.nanoTime());
+            for (double at = 0; ; ) {
+                double arrivals = site.rate(at) / PANELS + audience.analysesPerSecond;
+                at += random.nextExponential() / arrivals;
+                if (!site.isOpen(at, open.get())) {
+                    return at;
                 }
-                Instant now = Instant.now();
-                for (Template template : page) {
+                var page = new Page(
+                        audience.viewer.applyAsInt(random),
+                        random.nextDouble() < audience.analysesPerSecond / arrivals,
+                        at,
+                        start + (long) (at * 1e9));
+                Set<Template> templates = page.ofAnalyst ? analyses.draw(1, random) : panels.draw(PANELS, random);
+                while (System.nanoTime() < page.due) {
+                    LockSupport.parkNanos(page.due - System.nanoTime());
+                }
+                Instant now = site.now();
+                Consumer<Request> asker = site.open(page);
+                for (Template template : templates) {
                     var choices = new SplittableRandom(random.nextLong());
                     open.incrementAndGet();
                     threads.execute(() -> {
-                        var request = new Request(template, template.fill(tenant, now, choices), tenant, tenant);
-                        Pool.Exchange exchange = server.of(template).ask(request, due, keeps);
-                        long wait = System.nanoTime() - due;
+                        asker.accept(new Request(
+                                template, template.fill(page.tenant, now, choices), page.tenant, page.tenant));
                         open.decrementAndGet();
-                        samples.add(new Visit.Sample(
-                                template, tenant, wait, exchange.nanos(), failure(exchange.reply(), wait)));
-                        if (keeps && exchange.reply() instanceof Reply.Rows rows) {
-                            answers.add(new Visit.Answer(request, rows));
-                        }
                     });
                 }
             }
         }
-        return new Visit(List.copyOf(samples), List.copyOf(answers), at < seconds);
     }
 
-    private static Optional<String> failure(Reply reply, long waitNanos) {
+    static Optional<String> failure(Reply reply, long waitNanos) {
         if (waitNanos > TIMEOUT.toNanos()) {
             return Optional.of(Reply.Failure.TIMEOUT);
         }

@@ -265,7 +265,7 @@ final class PortalBenchmark implements Callable<Integer> {
                 server,
                 secured(server.address()),
                 connections,
-                new Visitors(portal().templates(), audience, seed),
+                new Visitors(portal().templates(), audience, seed, seed),
                 witness);
     }
 

@@ -120,7 +120,7 @@ class PortalIT {
     @Test
     void answersUnderWritesAreRightAtTheirPositions() throws IOException, SQLException {
         var checks = new Checks();
-        var visitors = new Visitors(TEMPLATES, Visitors.Audience.everyone(TENANTS), 1);
+        var visitors = new Visitors(TEMPLATES, Visitors.Audience.everyone(TENANTS), 1, 1);
         try (var replay = new Replay(primary)) {
             mirror.cluster().awaitPostgres();
             try (Pools pools = mirror.address().connect(8, 2, PATIENCE);
