@@ -2,6 +2,7 @@ package io.tidewater.pgsql;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An error that reaches the client as an ErrorResponse. Instances are immutable. */
@@ -9,20 +10,22 @@ public final class PgException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final SqlState state;
+    private final String code;
     private final @Nullable String detail;
     private final @Nullable String hint;
     private final int position;
 
     public PgException(SqlState state, String message) {
-        this(state, message, null, null, 0, null);
+        this(state, message, null);
     }
 
     public PgException(SqlState state, String message, @Nullable Throwable cause) {
-        this(state, message, null, null, 0, cause);
+        this(state, state.code(), message, null, null, 0, cause);
     }
 
     private PgException(
             SqlState state,
+            String code,
             String message,
             @Nullable String detail,
             @Nullable String hint,
@@ -30,6 +33,7 @@ public final class PgException extends RuntimeException {
             @Nullable Throwable cause) {
         super(message, cause);
         this.state = state;
+        this.code = code;
         this.detail = detail;
         this.hint = hint;
         this.position = position;
@@ -40,21 +44,35 @@ public final class PgException extends RuntimeException {
         return new PgException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
     }
 
+    /** What a PostgreSQL has reported. A code that {@link SqlState} lacks counts as a raised one, and still reaches the client. */
+    public static PgException relayed(String code, String message, @Nullable String detail, @Nullable String hint) {
+        SqlState state = Arrays.stream(SqlState.values())
+                .filter(known -> known.code().equals(code))
+                .findAny()
+                .orElse(SqlState.RAISE_EXCEPTION);
+        return new PgException(state, code, message, detail, hint, 0, null);
+    }
+
     public PgException withDetail(String text) {
-        return new PgException(state, getMessage(), text, hint, position, getCause());
+        return new PgException(state, code, getMessage(), text, hint, position, getCause());
     }
 
     public PgException withHint(String text) {
-        return new PgException(state, getMessage(), detail, text, position, getCause());
+        return new PgException(state, code, getMessage(), detail, text, position, getCause());
     }
 
     /** Points the client at a place in the statement; {@code offset} counts chars from 0. */
     public PgException at(int offset) {
-        return new PgException(state, getMessage(), detail, hint, offset + 1, getCause());
+        return new PgException(state, code, getMessage(), detail, hint, offset + 1, getCause());
     }
 
     public SqlState state() {
         return state;
+    }
+
+    /** The five characters that the client sees. */
+    public String code() {
+        return code;
     }
 
     @Override

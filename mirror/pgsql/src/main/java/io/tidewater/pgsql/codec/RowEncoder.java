@@ -129,6 +129,18 @@ public abstract class RowEncoder implements RowWriter {
         writeText(PgArray.of(elements).toString());
     }
 
+    @Override
+    public final boolean wantsBinary() {
+        return binary[column];
+    }
+
+    @Override
+    public final void writePrinted(byte[] text, int offset, int length) {
+        begin();
+        out.put(text, offset, length);
+        end();
+    }
+
     private void beginAs(PgType expected) {
         DataType type = begin();
         checkArgument(type.base() == expected, "Wrote a %s into a field of type %s", expected, type);

@@ -64,6 +64,8 @@ public sealed interface SessionCommand {
 
     record DiscardAll() implements SessionCommand {}
 
+    record DiscardTemporary() implements SessionCommand {}
+
     /** The statement lies behind spaces, so that errors point at the right place. */
     record Prepare(String name, List<PgType> types, String statement) implements SessionCommand {}
 

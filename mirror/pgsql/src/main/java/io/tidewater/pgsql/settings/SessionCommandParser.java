@@ -259,9 +259,12 @@ final class SessionCommandParser {
     }
 
     private SessionCommand discard() {
-        for (String kind : List.of("plans", "sequences", "temp", "temporary")) {
+        if (tokens.acceptKeyword("temp") || tokens.acceptKeyword("temporary")) {
+            return new SessionCommand.DiscardTemporary();
+        }
+        for (String kind : List.of("plans", "sequences")) {
             if (tokens.acceptKeyword(kind)) {
-                return new SessionCommand.NothingToDo("DISCARD " + Ascii.toUpperCase(kind.replace("orary", "")));
+                return new SessionCommand.NothingToDo("DISCARD " + Ascii.toUpperCase(kind));
             }
         }
         tokens.expectKeyword("all");

@@ -31,6 +31,12 @@ public interface RowWriter {
     /** A cell of an array field, from the text of each element. */
     void writeArray(List<@Nullable String> elements);
 
+    /** Whether the next cell is wanted in its binary form. */
+    boolean wantsBinary();
+
+    /** A cell of any type that is wanted as text, exactly as PostgreSQL has printed it. */
+    void writePrinted(byte[] text, int offset, int length);
+
     default void writeBytes(byte[] bytes) {
         writeBytes(bytes, 0, bytes.length);
     }

@@ -64,6 +64,8 @@ final class CommandRunner {
                         .map(setting -> List.of(setting.getKey(), setting.getValue(), ""))
                         .toList());
             case SessionCommand.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
+            case SessionCommand.DiscardTemporary _ ->
+                done("DISCARD TEMP", () -> session.discardTemporary(transaction::enterSession));
             case SessionCommand.Prepare(String name, var types, String sql) ->
                 done("PREPARE", () -> prepare(name, types, sql));
             case SessionCommand.Execute _ ->

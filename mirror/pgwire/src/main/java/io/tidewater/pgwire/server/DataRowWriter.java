@@ -8,12 +8,12 @@ import java.time.ZoneId;
 import java.util.List;
 
 /** Writes the body of a DataRow message: a count, then each cell behind its length. */
-final class DataRowWriter extends RowEncoder {
+public final class DataRowWriter extends RowEncoder {
     private final List<Field> fields;
     private final boolean[] binary;
     private final ClientEncoding encoding;
 
-    DataRowWriter(List<Field> fields, boolean[] binary, ZoneId zone, ClientEncoding encoding, Buffer out) {
+    public DataRowWriter(List<Field> fields, boolean[] binary, ZoneId zone, ClientEncoding encoding, Buffer out) {
         super(fields, binary, zone, out);
         this.fields = fields;
         this.binary = binary;

@@ -194,7 +194,7 @@ final class MessageWriter {
         int start = open(to, type);
         putField(to, 'S', severity);
         putField(to, 'V', severity);
-        putField(to, 'C', report.state().code());
+        putField(to, 'C', report.code());
         putField(to, 'M', report.getMessage());
         putField(to, 'D', report.detail());
         putField(to, 'H', report.hint());

@@ -136,7 +136,7 @@ final class Portal {
         rows = switch (outcome) {
             case Result.Rows selected -> selected;
             case Result.CopyOut copy -> copy.rows();
-            case Result.Done _, Result.CopyIn _ -> null;
+            case Result.Done _, Result.CopyIn _, Result.CopyBytes _ -> null;
         };
     }
 

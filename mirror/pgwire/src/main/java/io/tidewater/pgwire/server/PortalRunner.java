@@ -9,10 +9,12 @@ import io.tidewater.pgsql.copy.CopyReader;
 import io.tidewater.pgsql.copy.CopyWriter;
 import io.tidewater.pgsql.type.Field;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a portal and moves its rows, in either direction. */
@@ -91,6 +93,7 @@ final class PortalRunner {
                 case Result.CopyOut copy ->
                     copy.options().format() == CopyOptions.Format.BINARY ? copyOutBinary(copy) : copyOut(copy);
                 case Result.CopyIn copy -> copyIn(copy);
+                case Result.CopyBytes copy -> receive(copy.columns(), copy.binary(), () -> pass(copy), copy.atEnd());
             };
             if (done != null && portal.isBound()) {
                 portal.finish(done);
@@ -177,25 +180,32 @@ final class PortalRunner {
         return new Result.Done("COPY", sent);
     }
 
-    /** After an error here, {@link Conversation} drops the COPY messages that are still on their way. */
     private Result.Done copyIn(Result.CopyIn copy) throws IOException {
         if (copy.options().format() == CopyOptions.Format.BINARY) {
             throw PgException.unsupported("COPY FROM in the binary format");
         }
         var reader =
                 new CopyReader(copy.fields(), copy.options(), client.settings().zone(), copy.rows());
-        out.copyResponse('G', copy.fields().size(), false);
+        return receive(copy.fields().size(), false, () -> feed(reader), () -> {
+            long copied = reader.finish();
+            copy.atEnd().run();
+            return new Result.Done("COPY", copied);
+        });
+    }
+
+    /** After an error here, {@link Conversation} drops the COPY messages that are still on their way. */
+    private Result.Done receive(int columns, boolean binary, Runnable onData, Supplier<Result.Done> atEnd)
+            throws IOException {
+        out.copyResponse('G', columns, binary);
         out.flush();
         while (true) {
             char type = in.next();
             client.checkCancelled();
             in.requireBody();
             switch (type) {
-                case 'd' -> feed(reader);
+                case 'd' -> onData.run();
                 case 'c' -> {
-                    long rows = reader.finish();
-                    copy.atEnd().run();
-                    return new Result.Done("COPY", rows);
+                    return atEnd.get();
                 }
                 case 'f' ->
                     throw new PgException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + in.readString());
@@ -205,6 +215,12 @@ final class PortalRunner {
                             SqlState.PROTOCOL_VIOLATION, "unexpected message type during COPY from stdin");
             }
         }
+    }
+
+    private void pass(Result.CopyBytes copy) {
+        copy.parts().accept(ByteBuffer.wrap(in.array(), in.offset(), in.remaining()));
+        in.release();
+        in.memory.release();
     }
 
     /** Memory is held for one line at a time, so that a long COPY lets others have their turn. */

@@ -4,8 +4,10 @@ import io.tidewater.pgsql.copy.CopyOptions;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgsql.type.Values;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What running a statement yields. */
@@ -73,4 +75,7 @@ public sealed interface Result {
 
     /** {@code COPY … FROM STDIN}. Each row is valid only during the call that receives it. */
     record CopyIn(List<Field> fields, CopyOptions options, Consumer<Values> rows, Runnable atEnd) implements Result {}
+
+    /** {@code COPY … FROM STDIN}, for a session that reads the format itself. Each part is valid only during its call. */
+    record CopyBytes(int columns, boolean binary, Consumer<ByteBuffer> parts, Supplier<Done> atEnd) implements Result {}
 }

@@ -48,6 +48,13 @@ public interface Session extends AutoCloseable {
     /** Forgets all that outlives a transaction, for {@code DISCARD ALL}. */
     default void discard() {}
 
+    /**
+     * Drops its temporary tables, as part of the transaction.
+     *
+     * @param begin must be run first, if there are any
+     */
+    default void discardTemporary(Runnable begin) {}
+
     /** Called just before a transaction's first statement runs, when its mode can no longer change. */
     void begin(TransactionMode mode);
 
