@@ -162,6 +162,11 @@ public interface Catalog {
         return Optional.empty();
     }
 
+    /** Whether the actor may name the schema's domains. */
+    default boolean mayUseSchema(String schema, Actor actor) {
+        return true;
+    }
+
     default Optional<SourceDomain> domain(String schema, String name) {
         return Optional.empty();
     }

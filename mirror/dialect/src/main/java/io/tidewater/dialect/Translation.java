@@ -1,7 +1,11 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.function.FunctionTable;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -29,5 +33,14 @@ public record Translation(
     /** Computes what does not depend on rows. Throws if a parameter is not valid for its type. */
     public Binding bind(Execution execution) {
         return binder.apply(execution);
+    }
+
+    public boolean testsDomainChecks() {
+        Expr violation = Expr.text(SqlState.CHECK_VIOLATION.code());
+        List<Expr> values = new ArrayList<>();
+        plan.walk(step -> values.addAll(step.expressions()));
+        return values.stream()
+                .anyMatch(value -> value.contains(part -> part.isCallOf(FunctionTable.operation("#fail"))
+                        && part.children().getFirst().equals(violation)));
     }
 }

@@ -31,8 +31,18 @@ record DomainCasts(ExpressionAnalyzer expressions) {
         }
         return Optional.ofNullable(name.schema())
                 .or(() -> catalog.schemaOfType(name.name()))
-                .flatMap(schema -> catalog.domain(schema, name.name()))
+                .flatMap(schema -> catalog.domain(schema, name.name()).filter(_ -> mayName(schema, name)))
                 .map(domain -> checked(asBase(cast, domain), name.name(), domain));
+    }
+
+    /** A search path passes over a closed schema. What a view or a policy names was looked up when that was created. */
+    private boolean mayName(String schema, TypeName name) {
+        Analysis analysis = expressions.analysis;
+        boolean open = !expressions.followsPath() || analysis.catalog.mayUseSchema(schema, analysis.readers.caller());
+        if (!open && name.schema() != null) {
+            throw new PgException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema);
+        }
+        return open;
     }
 
     private Expr asBase(Node.Cast cast, SourceDomain domain) {

@@ -95,14 +95,14 @@ final class PolledFact implements Fact {
                 FROM typed WHERE @mirror@.obstacle(attrelid) IS NULL OR @mirror@.mirrors_view(attrelid)""");
     }
 
-    /** Each {@link SourceDomain}, but for those that only unmirrored columns have, since a check may list excluded values. */
+    /** Each {@link SourceDomain}, but for those that only unmirrored columns have, since a check may list excluded values. Their namesakes are listed bare. */
     static PolledFact domainTypes() {
         return new PolledFact(SourceDomain.TOPIC, """
                 WITH RECURSIVE uses AS (
                   SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE @mirror@.excludes_anything()
                     AND CASE WHEN atttypid >= 16384 THEN @mirror@.mirrors_view(attrelid) IS NOT TRUE END
-                  UNION SELECT greatest(typbasetype, typelem), attrelid, attnum FROM uses JOIN pg_type t ON t.oid = atttypid)
-                SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(d.typname, '"', '""')), json_build_object(
+                  UNION SELECT greatest(typbasetype, typelem), attrelid, attnum FROM uses JOIN pg_type t ON t.oid = atttypid),
+                described(type, typname, description) AS MATERIALIZED (SELECT d.oid, d.typname, json_build_object(
                   'base', (SELECT @mirror@.type_name(b, modifier) FROM @mirror@.types_under(d.oid) b WHERE typtype <> 'd'),
                   'not_null', not_null, 'oids', line::bigint[],
                   'checks', ARRAY(SELECT json_build_object('name', conname, 'condition', pg_get_expr(conbin, 0)) FROM pg_constraint
@@ -116,7 +116,11 @@ final class PolledFact implements Fact {
                     FROM @mirror@.types_under(d.oid)) under(line, modifier, not_null, collations)
                 WHERE nspname !~ '^pg_temp' AND (d.oid NOT IN (SELECT atttypid FROM uses) OR EXISTS (SELECT FROM uses
                   WHERE CASE WHEN atttypid = d.oid THEN @mirror@.obstacle(attrelid) IS NULL
-                    AND attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed) END))""");
+                    AND attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed) END)))
+                SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(t.typname, '"', '""')), coalesce(description,
+                  json_build_object('base', '', 'not_null', false, 'oids', ARRAY[t.oid::bigint], 'checks', '[]'::json, 'obstacle', NULL)::text)
+                FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace LEFT JOIN described ON type = t.oid
+                WHERE nspname !~ '^pg_temp' AND t.typname IN (SELECT typname FROM described)""");
     }
 
     /** The {@link UnmirroredKinds}. */

@@ -132,7 +132,12 @@ BEGIN
   END LOOP;
 END $$;
 
--- Capture polls the domains. From a commit that changes one, casts to it fail until that has been read.
+CREATE OR REPLACE FUNCTION @mirror@.has_name_of_domain (type oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_type WHERE typtype = 'd' AND oid >= 16384 AND typname = (SELECT typname FROM pg_type WHERE oid = type));
+END $$;
+
+-- Capture polls the domains. From a commit that changes one, or gives another type its name, casts to it fail until that has been read.
 CREATE OR REPLACE FUNCTION @mirror@.announce_domains (event text, statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE types oid[];
 BEGIN
@@ -144,12 +149,16 @@ BEGIN
       UNION ALL SELECT contypid FROM pg_constraint WHERE c.classid = 'pg_constraint'::regclass AND oid = c.objid
       UNION ALL SELECT d.objid FROM pg_depend d WHERE c.classid IN ('pg_namespace'::regclass, 'pg_extension'::regclass)
         AND (refclassid, refobjid, d.classid) = (c.classid, c.objid, 'pg_type'::regclass)) touched(type)
-      WHERE schema_name IS DISTINCT FROM 'pg_temp');
+      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag ~ '^(CREATE DOMAIN|ALTER (DOMAIN|TYPE|SCHEMA|EXTENSION))'
+      UNION SELECT type FROM pg_event_trigger_ddl_commands() c, LATERAL (
+        SELECT c.objid WHERE c.classid = 'pg_type'::regclass
+        UNION ALL SELECT reltype FROM pg_class WHERE c.classid = 'pg_class'::regclass AND oid = c.objid) named(type)
+      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND @mirror@.has_name_of_domain(type));
   END IF;
   IF types = '{}' OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.emit(json_build_object('kind', 'domains', 'writer', pg_current_xact_id()::text::bigint, 'changed', types::text[] || ARRAY(
     SELECT name FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace, format('"%s"."%s"', replace(nspname, '"', '""'), replace(typname, '"', '""')) name
-    WHERE t.oid = ANY (types) AND typtype = 'd' AND @mirror@.is_convertible(name))));
+    WHERE t.oid = ANY (types) AND @mirror@.has_name_of_domain(t.oid) AND @mirror@.is_convertible(name))));
 END $$;
 
 -- In a copy of the database nothing reads the publication, but it would still refuse updates of a table without a key.
@@ -234,7 +243,7 @@ BEGIN
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_functions(event, statement); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
   IF event = 'sql_drop' OR tag ^@ 'ALTER' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
-  IF event = 'sql_drop' OR tag ~ '^(CREATE DOMAIN|ALTER (DOMAIN|TYPE|SCHEMA|EXTENSION))' THEN PERFORM @mirror@.announce_domains(event, statement); END IF;
+  IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_domains(event, statement); END IF;
   PERFORM @mirror@.announce_access(event, tag, statement);
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
   IF event = 'ddl_command_end' AND tag = 'ALTER TYPE' AND statement ~* 'rename' AND @mirror@.message_prefix() IS NOT NULL THEN

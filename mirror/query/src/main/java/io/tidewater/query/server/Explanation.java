@@ -7,6 +7,7 @@ import io.tidewater.base.Json;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.Translation;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.RowWriter;
@@ -87,7 +88,7 @@ final class Explanation {
         if (options.verbose()) {
             explanation.add("Shared as: " + query.plan().sql().strip());
             query.plan().partForDuckDb().ifPresent(part -> explanation.add("Java cannot run: " + part));
-            explanation.add("Engine SQL: " + query.plan().translation().sql());
+            explanation.add("Engine SQL: " + explanation.engineSql());
         }
         if (measured != null) {
             explanation.add("Result rows: " + measured.rows());
@@ -140,6 +141,13 @@ final class Explanation {
         if (!hidesRows()) {
             describe(scan.counts(), ran);
         }
+    }
+
+    private String engineSql() {
+        Translation translation = query.plan().translation();
+        return translation.testsDomainChecks() && !query.scope().isOwner()
+                ? "not shown, since it holds the checks of a domain"
+                : translation.sql();
     }
 
     private boolean hidesRows() {

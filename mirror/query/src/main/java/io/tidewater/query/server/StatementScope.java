@@ -260,4 +260,8 @@ final class StatementScope {
     private static boolean isTrue(String text) {
         return text.startsWith("t");
     }
+
+    boolean isOwner() {
+        return rights.grants().owner();
+    }
 }

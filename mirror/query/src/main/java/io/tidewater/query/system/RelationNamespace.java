@@ -198,6 +198,11 @@ public final class RelationNamespace {
         }
 
         @Override
+        public boolean mayUseSchema(String schema, Actor actor) {
+            return guard().mayUseSchema(schema, actor);
+        }
+
+        @Override
         public Optional<SourceDomain> domain(String schema, String name) {
             return decidesAccess && rights.access().exists()
                     ? rights.access().definitions().domain(schema, name)
@@ -415,9 +420,9 @@ public final class RelationNamespace {
     /** The first schema on the path that has a type of this name, which may be that of a relation's rows. */
     Optional<String> schemaOfType(String name, SearchPath path) {
         return Stream.concat(path.withImplicit().stream(), path.closed())
-                .filter(schema -> schema.equals(SystemSchema.PG_CATALOG)
-                        ? SqlTypes.find(TypeName.of(name, List.of())).isPresent()
-                        : hasName(new QualifiedName(schema, name)))
+                .filter(schema -> (schema.equals(SystemSchema.PG_CATALOG)
+                                && SqlTypes.find(TypeName.of(name, List.of())).isPresent())
+                        || hasName(new QualifiedName(schema, name)))
                 .findFirst();
     }
 

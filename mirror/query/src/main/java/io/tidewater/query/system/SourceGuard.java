@@ -79,6 +79,25 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         }
     }
 
+    /** A user without a role may use the schemas that everybody may. */
+    boolean mayUseSchema(String name, Actor actor) {
+        if ((rights.grants().owner() && actor.equals(Actor.SESSION))
+                || !rights.access().exists()) {
+            return true;
+        }
+        Optional<RoleRights> role =
+                actor instanceof Actor.Role other ? rights.access().role(other.oid()) : rights.role();
+        List<Boolean> verdicts = rights.access().schemas().entrySet().stream()
+                .filter(schema -> schema.getValue().name().equals(name))
+                .map(schema -> role.map(it -> it.mayUseSchema(schema.getKey()))
+                        .orElseGet(() -> schema.getValue().users().oids().contains(Grantees.PUBLIC)))
+                .toList();
+        if (verdicts.isEmpty()) {
+            throw Denials.unknown("who may use schema " + name);
+        }
+        return !verdicts.contains(false);
+    }
+
     Set<String> closedColumns(Relation relation, Actor actor) {
         Guarded guarded = guarded(relation).orElse(null);
         RoleRights reader = guarded == null ? null : reader(guarded, actor).orElse(null);

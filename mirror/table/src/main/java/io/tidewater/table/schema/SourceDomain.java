@@ -11,7 +11,8 @@ import java.util.Optional;
 /**
  * What a cast to one of the source's domains does. The domains under it count as part of it.
  *
- * @param base the first type under it that is no domain, as {@link ColumnType#sourceName}
+ * @param base the first type under it that is no domain, as {@link ColumnType#sourceName}. It is empty for a type
+ *     that is listed only since it can hide a domain of its name.
  * @param obstacle why it cannot be cast to here
  * @param oids its own, and those of the types under it
  */
@@ -44,7 +45,7 @@ public record SourceDomain(
                             "domain \"%s\" has just changed, and is being described again".formatted(name))
                     .withHint("Try again in a moment.");
         }
-        return known;
+        return known.filter(domain -> !domain.base.isEmpty());
     }
 
     private static boolean hasChanged(Attributes database, String key) {

@@ -336,6 +336,50 @@ class ToolsIT {
         }
     }
 
+    @Test
+    void anyTypeHidesADomainOfItsNameLaterOnThePath() throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection mirror = cluster.mirror("live")) {
+            update(source, "CREATE DOMAIN public.mark AS varchar(1)");
+            update(mirror, "SET search_path = reports, public");
+            var cast = Probe.of("SELECT 'abcd'::mark::text");
+            for (String namesake : List.of(
+                    "TYPE reports.mark AS ENUM ('abcd')",
+                    "TYPE reports.mark AS (n int)",
+                    "MATERIALIZED VIEW reports.mark AS SELECT 1")) {
+                Eventually.until("the domain is found", () -> !(Answer.of(mirror, cast) instanceof Answer.Failure));
+                update(source, "CREATE " + namesake);
+                update(
+                        mirror,
+                        "SET tidewater.min_position = "
+                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
+                                        .getFirst());
+                assertThat(rowsOrState(Answer.of(mirror, cast))).as(namesake).isIn("0A000", "55000");
+                Eventually.until(
+                        "the namesake is described",
+                        () -> rowsOrState(Answer.of(mirror, cast)).equals("0A000"));
+                update(source, "DROP " + namesake.replaceFirst(" AS .*", ""));
+            }
+        }
+    }
+
+    @Test
+    void aDomainOfAClosedSchemaServesPoliciesButCannotBeNamedOrExplained() {
+        assertThat(psql(ana, "SELECT 'x'::sealed.grade").err()).contains("42501", "schema sealed");
+        assertThat(psql(ana, "SET search_path = sealed; SELECT 'x'::grade").err())
+                .contains("0A000");
+        psql(ana, "SELECT 'x'::public.code").succeeded();
+        assertThat(psql(ana, "SET app.tenant = 2; EXPLAIN VERBOSE TABLE notes")
+                        .succeeded()
+                        .out())
+                .contains("Engine SQL")
+                .doesNotContain("classified");
+        assertThat(psql(owner, "EXPLAIN VERBOSE SELECT body::sealed.grade FROM notes")
+                        .succeeded()
+                        .out())
+                .contains("classified");
+    }
+
     private static Object rowsOrState(Answer answer) {
         return answer instanceof Answer.Failure failure ? failure.sqlState() : answer;
     }
