@@ -6,6 +6,7 @@ import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
@@ -19,6 +20,11 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     @Override
     public Position position() {
         return snapshot.position();
+    }
+
+    @Override
+    public Stamp stamp() {
+        return snapshot.stamp();
     }
 
     @Override

@@ -1,10 +1,12 @@
 package io.tidewater.follow;
 
 import io.tidewater.base.NodeReport;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.snapshot.Stamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,17 @@ public interface Mirror {
      * describing statements and for status, not for answers.
      */
     Optional<Snapshot> latest(Database database);
+
+    /**
+     * The snapshot that a peer reads, which has to prove that position itself. If this node is behind, it catches up for as
+     * long as the cancellation lets it.
+     *
+     * @return empty if this node has moved on by more than a few seconds, or has another history
+     * @throws ReadException if it cannot catch up
+     */
+    default Optional<Snapshot> at(Database database, Stamp stamp, Cancellation cancellation) {
+        return latest(database).filter(latest -> latest.stamp().equals(stamp));
+    }
 
     /**
      * @param snapshots the one that is served now, and then those that probably will be; none while the node starts

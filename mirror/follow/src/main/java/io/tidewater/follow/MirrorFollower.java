@@ -7,6 +7,7 @@ import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
+import io.tidewater.base.Position;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
@@ -22,12 +23,14 @@ import io.tidewater.follow.agree.Peers;
 import io.tidewater.log.BelowFloorException;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
@@ -53,6 +56,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
 
     private static final Duration MAX_IDLE_PERIOD = Duration.ofMillis(500);
     private static final Duration VERSIONS_PERIOD = Duration.ofMillis(250);
+    private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(2);
     private static final Duration REQUESTS_PERIOD = Duration.ofSeconds(1);
     private static final RetryPolicy RETRY = RetryPolicy.every(Duration.ofMillis(250));
 
@@ -235,6 +239,22 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     @Override
     public Optional<Snapshot> latest(Database database) {
         return follower.confirmed(database).map(Snapshot.class::cast);
+    }
+
+    @Override
+    public Optional<Snapshot> at(Database database, Stamp stamp, Cancellation cancellation) {
+        for (boolean first = true; ; first = false) {
+            Optional<Timeline> timeline = follower.timeline();
+            if (timeline.isPresent()
+                    && timeline.get().served(database).snapshot().stamp().hasReached(stamp)) {
+                return timeline.get().recent(database).find(stamp);
+            } else if (!first) {
+                environment.await(timeline.map(Timeline::nextEntry).orElseGet(CompletableFuture::new), CATCH_UP_PAUSE);
+            }
+            cancellation.check();
+            var _ = begin(database, new ReadOptions(Position.ZERO, null, false, cancellation))
+                    .confirm();
+        }
     }
 
     @Override

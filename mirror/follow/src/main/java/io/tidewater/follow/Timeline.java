@@ -37,6 +37,8 @@ final class Timeline {
     private final ProvenAges ages = new ProvenAges();
     private final ConfirmedSnapshot genuineLive;
     private final ConfirmedSnapshot genuineApplied;
+    private final RecentSnapshots recentLive = new RecentSnapshots(2 * PASSED_BATCHES);
+    private final RecentSnapshots recentApplied = new RecentSnapshots(2);
     private final HeadCheck metalog;
     private final HeadCheck versions;
     private volatile History history;
@@ -66,16 +68,15 @@ final class Timeline {
         live = history.served(caches);
         appliedSchemas = Schemas.applied(newestVersion);
         applied = targets(caches, newestVersion, appliedSchemas);
-        genuineLive = new ConfirmedSnapshot(
-                history.head(),
-                live,
-                tails.get(Database.LIVE.ordinal()),
-                snapshot -> onGenuine.accept(Database.LIVE, snapshot));
-        genuineApplied = new ConfirmedSnapshot(
-                reader.lastEntry(),
-                applied,
-                tails.get(Database.APPLIED.ordinal()),
-                snapshot -> onGenuine.accept(Database.APPLIED, snapshot));
+        genuineLive = new ConfirmedSnapshot(history.head(), live, tails.get(Database.LIVE.ordinal()), snapshot -> {
+            recentLive.add(snapshot);
+            onGenuine.accept(Database.LIVE, snapshot);
+        });
+        genuineApplied =
+                new ConfirmedSnapshot(reader.lastEntry(), applied, tails.get(Database.APPLIED.ordinal()), snapshot -> {
+                    recentApplied.add(snapshot);
+                    onGenuine.accept(Database.APPLIED, snapshot);
+                });
         metalog = new HeadCheck(metalogChain, history.head(), environment, new MetalogListener());
         versions = new HeadCheck(reader.chain(), reader.lastEntry(), environment, new VersionListener());
     }
@@ -124,6 +125,10 @@ final class Timeline {
             passed.add(now.at(caches, batch));
         }
         return new Mirror.Outlook(snapshots, passed, moved);
+    }
+
+    RecentSnapshots recent(Database database) {
+        return database == Database.LIVE ? recentLive : recentApplied;
     }
 
     /** The newest that is confirmed. */

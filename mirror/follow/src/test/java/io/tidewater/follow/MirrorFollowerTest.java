@@ -18,6 +18,7 @@ import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
@@ -93,6 +94,22 @@ class MirrorFollowerTest {
 
         assertThat(snapshot.position().value()).isEqualTo(written.position() - 2);
         assertThat(Scans.rows(snapshot, ALL)).hasSize(99);
+    }
+
+    @Test
+    void aPeersSnapshotIsFoundWhetherThisNodeIsBehindOrALittleAhead() {
+        var peer = new MirrorFollower(environment, store, written.id, FollowerOptions.inMemory(1 << 26, RETENTION));
+        publish("update", 0, 1, 20);
+        Snapshot theirs = Scans.read(peer, Database.LIVE);
+        Stamp stamp = theirs.stamp();
+        for (int ahead = 0; ahead < 40; ahead++) {
+            assertThat(node.at(Database.LIVE, stamp, Cancellation.NONE).map(found -> Scans.rows(found, ALL)))
+                    .isEqualTo(ahead < 32 ? Optional.of(Scans.rows(theirs, ALL)) : Optional.empty());
+            var restored = new Stamp(stamp.batch(), stamp.position(), stamp.commitTimeMicros() + 1);
+            assertThat(node.at(Database.LIVE, restored, Cancellation.NONE)).isEmpty();
+            publish("update", 0, 1, 30 + ahead);
+            var _ = Scans.read(node, Database.LIVE);
+        }
     }
 
     @Test

@@ -114,6 +114,11 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     @Override
+    public Stamp stamp() {
+        return new Stamp(batch, position().value(), watermark.commitTimeMicros());
+    }
+
+    @Override
     public Optional<Instant> commitTime() {
         return position().value() == 0
                 ? Optional.empty()

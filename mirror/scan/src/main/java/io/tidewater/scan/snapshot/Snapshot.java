@@ -20,6 +20,10 @@ public interface Snapshot {
     /** The source's time of the commit at {@link #position}, or nothing before the first commit. */
     Optional<Instant> commitTime();
 
+    default Stamp stamp() {
+        return new Stamp(position().value(), position().value(), 0);
+    }
+
     /** The tables, by rising id. Later snapshots return the same list object until a schema changes or the logs are loaded anew. */
     List<TableSchema> tables();
 
