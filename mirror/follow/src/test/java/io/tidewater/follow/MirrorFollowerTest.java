@@ -99,6 +99,7 @@ class MirrorFollowerTest {
     @Test
     void aPeersSnapshotIsFoundWhetherThisNodeIsBehindOrALittleAhead() {
         var peer = new MirrorFollower(environment, store, written.id, FollowerOptions.inMemory(1 << 26, RETENTION));
+        peer.step();
         publish("update", 0, 1, 20);
         Snapshot theirs = Scans.read(peer, Database.LIVE);
         Stamp stamp = theirs.stamp();
