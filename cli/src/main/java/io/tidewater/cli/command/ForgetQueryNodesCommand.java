@@ -1,5 +1,7 @@
 package io.tidewater.cli.command;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
@@ -10,13 +12,14 @@ import io.tidewater.follow.agree.MembershipLog;
 import io.tidewater.follow.agree.PeerLinks;
 import io.tidewater.objects.S3ObjectStore;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(
         name = "forget-query-nodes",
         description = {
-            "Declares that the query nodes which order reads have stopped for good, so that the others answer again.",
+            "Declares that the silent query nodes which order reads have stopped for good, so that the others answer again.",
             "Make sure that they have: one that is only cut off could show an older position than the others."
         })
 public final class ForgetQueryNodesCommand implements Runnable {
@@ -33,12 +36,12 @@ public final class ForgetQueryNodesCommand implements Runnable {
             return;
         }
         try (var links = new PeerLinks(ClusterTls.forClient(config).context())) {
-            List<Member> running =
-                    now.settled().stream().filter(links::mayBeRunning).toList();
-            if (!running.isEmpty()) {
+            Map<Boolean, List<Member>> byRunning = now.voters().stream().collect(partitioningBy(links::mayBeRunning));
+            if (now.mayLose(byRunning.getOrDefault(false, List.of()))) {
                 throw new UserError(
                         "%s still runs, or is paused: its port is open. Stop it, or let the other query nodes reach its port."
-                                .formatted(running.getFirst()));
+                                .formatted(
+                                        byRunning.getOrDefault(true, List.of()).getFirst()));
             }
         }
         if (!log.propose(now.vacated()).isVacant()) {

@@ -16,6 +16,9 @@ final class ConfirmedSnapshot {
     /** The first format that no release can read to which a watched membership is unknown. */
     private static final int WATCHED_FORMAT = 3;
 
+    /** The first format that no release can read whose rounds need every member. */
+    private static final int QUORUM_FORMAT = 4;
+
     /** @param format of the slot's entry, or 0 if the log is empty */
     record Served(MirrorSnapshot snapshot, long slot, int format) {
         /** Whether an older release may be serving this slot too, by the store's head. */
@@ -25,6 +28,10 @@ final class ConfirmedSnapshot {
 
         boolean allowsWatching() {
             return format >= WATCHED_FORMAT;
+        }
+
+        boolean allowsSpares() {
+            return format >= QUORUM_FORMAT;
         }
     }
 

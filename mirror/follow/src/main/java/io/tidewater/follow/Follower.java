@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -160,6 +161,11 @@ final class Follower {
     List<Chain> chains() {
         return List.of(
                 Metalog.chain(store, environment, mirror), new VersionReader(environment, store, mirror).chain());
+    }
+
+    /** Whether the logs are loaded, and that holds for {@code live}. */
+    boolean serves(Predicate<Served> test) {
+        return timeline().map(now -> now.served(Database.LIVE)).filter(test).isPresent();
     }
 
     boolean holdsAllHeardOf(Database database) {

@@ -11,6 +11,7 @@ import io.tidewater.base.Position;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
+import io.tidewater.follow.ConfirmedSnapshot.Served;
 import io.tidewater.follow.HeadCheck.NoAnswerException;
 import io.tidewater.follow.agree.Agreement;
 import io.tidewater.follow.agree.Member;
@@ -43,7 +44,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,12 +99,14 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         agreeing = peering.map(given -> {
             var log = new MembershipLog(store, environment);
             var agreement = new Agreement(given.self, follower.tails(), given.peers, log, environment);
-            BooleanSupplier mayBeReplaced = () -> given.hasPeers
-                    && follower.timeline()
-                            .filter(now -> now.served(Database.LIVE).allowsWatching())
-                            .isPresent();
             var keeper = new MembershipKeeper(
-                    agreement, log, follower::readHeads, given.wantsSeat, mayBeReplaced, environment);
+                    agreement,
+                    log,
+                    follower::readHeads,
+                    given.wantsSeat,
+                    () -> given.hasPeers && follower.serves(Served::allowsWatching),
+                    () -> follower.serves(Served::allowsSpares),
+                    environment);
             return new Agreeing(agreement, keeper, new AgreedReads(follower, reads, agreement, keeper, environment));
         });
         idlePeriod = Comparators.min(MAX_IDLE_PERIOD, options.checkInterval().multipliedBy(IDLE_SLOWDOWN));

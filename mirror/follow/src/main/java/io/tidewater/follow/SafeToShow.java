@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest snapshot of one database that all members have recorded, that this node held while there were none, or that it
+ * The newest snapshot of one database that a quorum has recorded, that this node held while there were none, or that it
  * has shown. A node that is cut off from the members may still follow the store, and anything newer could be ahead of their
  * next reads.
  */

@@ -119,7 +119,7 @@ final class QueryNodes {
     }
 
     /**
-     * What the operator does if no settled member can return or be replaced: each, and each heir, is dead, and its node has
+     * What the operator does if too many members can neither return nor be replaced: each, and each heir, is dead, and its node has
      * moved to another machine. No other fault may need it.
      */
     void forgetIfLost(Host operator, ObjectStore store) {
@@ -127,7 +127,7 @@ final class QueryNodes {
         Membership now = log.newest(Membership.NONE);
         if (!now.isVacant()
                 && !now.replaceable()
-                && now.settled().stream().allMatch(this::isLost)
+                && !now.mayLose(now.voters().stream().filter(this::isLost).toList())
                 && now.heirs().stream().allMatch(this::isLost)) {
             var _ = log.propose(now.vacated());
         }

@@ -67,7 +67,7 @@ record RunPlan(
                 pick(random, 0, 2, 10) / 1000.0,
                 Duration.ofSeconds(pick(random, 2, 4, 12)),
                 Duration.ofSeconds(pick(random, 5, 5, 10, 25)),
-                pick(random, 1, 2, 2, 2, 3, 4),
+                pick(random, 1, 2, 2, 3, 4, 6),
                 pick(random, 0, 50, 100, 100, 100, 100) / 100.0);
     }
 

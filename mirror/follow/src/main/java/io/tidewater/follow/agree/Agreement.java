@@ -1,7 +1,5 @@
 package io.tidewater.follow.agree;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import java.time.Duration;
@@ -11,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders reads among query nodes, with no clock and no request to the store. In a <em>round</em> a node sends its marks to
- * every member, and each records them and replies with its own.
+ * the members, and each records them and replies with its own. It ends with the third reply, or the last if there are
+ * fewer members, so up to two of five can be slow or silent at no cost.
  *
  * <ul>
- *   <li>A read ends only once every member has recorded its slot.
- *   <li>It serves no less than a settled member's mark, from a round that began after the read arrived.
+ *   <li>A read ends only once such a quorum has recorded its slot.
+ *   <li>It serves no less than a quorum can have recorded, going by a round that began after the read arrived.
  * </ul>
  *
- * <p>A round counts only if all members answer under the same membership, so one member that has moved on ends the old
+ * <p>A reply counts only if it is given under the round's membership, so members that have moved on end the old
  * one. Waiting reads share the next round, and a lone member needs none. While there are no members, reads go by the
  * store's head, and a round is a look at the store to see that there are still none. A round under a watched membership
  * ends with such a look too, after its last reply, so whoever replaces it finds all that it recorded in the store.
@@ -47,21 +47,26 @@ public final class Agreement {
      *
      * @param calling the silent members that have answered before, and whose own calls still arrive
      * @param mayBeSlow whether some silent member has neither failed a call nor turned out to be replaced by another process
+     * @param ended see {@link Membership}
      */
-    record Stall(Membership membership, List<Member> silent, List<Member> calling, boolean mayBeSlow, int pulses) {}
+    record Stall(
+            Membership membership,
+            List<Member> silent,
+            List<Member> calling,
+            Set<Member> ended,
+            boolean mayBeSlow,
+            int pulses) {}
 
     /** Reads wait for a look, so it is sent again as soon as it is slower than most. */
     private static final Duration LOOK_PATIENCE = Duration.ofMillis(75);
-
-    /** A member calls the others at every pulse. */
-    private static final int PULSES_BETWEEN_CALLS = 4;
 
     private static final class Round {
         final Membership membership;
         final CompletableFuture<Agreed> result;
         final Map<Member, Note> replies = new LinkedHashMap<>();
-        final List<Member> toCall;
+        final Set<Member> called = new HashSet<>();
         final Set<Member> missed = new HashSet<>();
+        boolean callsAll;
         boolean looking;
         boolean looked;
         int pulses;
@@ -69,7 +74,6 @@ public final class Agreement {
         Round(Membership membership, CompletableFuture<Agreed> result) {
             this.membership = membership;
             this.result = result;
-            toCall = new ArrayList<>(membership.members());
         }
     }
 
@@ -78,13 +82,15 @@ public final class Agreement {
     private final Peers peers;
     private final MembershipLog log;
     private final Environment environment;
-    private final AtomicLongArray recordedByAll;
+    private final AtomicLongArray recordedByQuorum;
 
-    /** The last reply of each member, which tells what entries it lacks. */
-    private final Map<Member, Note> heard = new HashMap<>();
+    private final Map<Member, Contact> contacts = new HashMap<>();
 
-    /** The pulse at which each member last called this node. */
-    private final Map<Member, Long> calledAt = new HashMap<>();
+    /** The voters that are known to record no more, under this membership or an earlier one. */
+    private final Set<Member> ended = new HashSet<>();
+
+    /** Those whose replies ended the last round. Until the next pulse, rounds call no others unless a call fails. */
+    private Set<Member> quickest = Set.of();
 
     /** What must be done once the lock is released. */
     private List<Runnable> deferred = new ArrayList<>();
@@ -99,6 +105,7 @@ public final class Agreement {
     private @Nullable CompletableFuture<Agreed> next;
     private long informedSince = -1;
     private long pulses;
+    private long roundsUnderMembership;
     private boolean retired;
 
     public Agreement(Member self, List<Tail> tails, Peers peers, MembershipLog log, Environment environment) {
@@ -107,7 +114,7 @@ public final class Agreement {
         this.peers = peers;
         this.log = log;
         this.environment = environment;
-        recordedByAll = new AtomicLongArray(tails.size());
+        recordedByQuorum = new AtomicLongArray(tails.size());
         lastNanos = environment.nanoTime();
     }
 
@@ -144,7 +151,7 @@ public final class Agreement {
     }
 
     public boolean isRecorded(int log, long slot) {
-        return recordedByAll.get(log) >= slot;
+        return recordedByQuorum.get(log) >= slot;
     }
 
     /** Answers another node. It never waits. */
@@ -152,7 +159,7 @@ public final class Agreement {
         return locked(() -> {
             hear(request);
             if (membership.has(request.from())) {
-                calledAt.put(request.from(), pulses);
+                contact(request.from()).called(pulses);
             }
             return note(request, records());
         });
@@ -163,18 +170,21 @@ public final class Agreement {
         locked(() -> moveTo(found));
     }
 
-    /** Repeats the calls that failed, or begins a round if one is due, there are members and none is running. */
+    /** Calls all who have not answered the running round, or begins a round if one is due, there are members and none is running. */
     Optional<Stall> pulse(boolean roundIsDue) {
         return locked(() -> {
             pulses++;
             Round round = running;
             if (round == null) {
+                quickest = Set.of();
                 if (roundIsDue && !membership.isVacant()) {
                     begin();
                 }
                 return Optional.empty();
             }
             round.pulses++;
+            round.callsAll = true;
+            round.called.retainAll(round.replies.keySet());
             send(round);
             return stall();
         });
@@ -186,17 +196,34 @@ public final class Agreement {
                     .filter(member -> !round.replies.containsKey(member))
                     .toList();
             return new Stall(
-                    round.membership,
+                    basis(),
                     silent,
-                    silent.stream().filter(this::isCalling).toList(),
+                    silent.stream()
+                            .filter(member -> contact(member).isCalling(pulses))
+                            .toList(),
+                    Set.copyOf(ended),
                     !round.missed.containsAll(silent),
                     round.pulses);
         });
     }
 
-    private boolean isCalling(Member member) {
-        Long called = calledAt.get(member);
-        return called != null && pulses - called < PULSES_BETWEEN_CALLS && heard.containsKey(member);
+    /** The members whose every call has failed for so many pulses, or for the longer time if their own calls arrive. */
+    synchronized List<Member> failing(int patience, int patienceWithCallers) {
+        return membership.members().stream()
+                .filter(member -> {
+                    Contact contact = contact(member);
+                    return contact.failingFor(pulses) >= (contact.isCalling(pulses) ? patienceWithCallers : patience);
+                })
+                .toList();
+    }
+
+    /** The membership from which this node makes the next. */
+    synchronized Membership basis() {
+        return roundsUnderMembership >= 2 ? membership.established() : membership;
+    }
+
+    private Contact contact(Member member) {
+        return contacts.computeIfAbsent(member, _ -> new Contact());
     }
 
     boolean hasAgreedUnder(Membership wanted) {
@@ -241,8 +268,12 @@ public final class Agreement {
         }
         alone = null;
         membership = found;
-        heard.keySet().retainAll(found.members());
-        calledAt.keySet().retainAll(found.members());
+        roundsUnderMembership = 0;
+        quickest = Set.of();
+        contacts.keySet().retainAll(callees());
+        ended.clear();
+        found.voters().stream().filter(self::succeeds).forEach(ended::add);
+        found.outgoing().stream().filter(self::equals).forEach(ended::add);
         Round abandoned = running;
         if (abandoned != null) {
             var _ = nextResult().thenAccept(abandoned.result::complete);
@@ -260,26 +291,42 @@ public final class Agreement {
 
     private void begin() {
         var round = new Round(membership, nextResult());
+        round.callsAll = quickest.isEmpty();
         next = null;
         running = round;
         send(round);
     }
 
+    /** The outgoing are called too, to learn whether they have ended. */
+    private List<Member> callees() {
+        return membership.outgoing().isEmpty() ? membership.members() : membership.voters();
+    }
+
     private void send(Round round) {
-        if (records() && round.toCall.remove(self)) {
+        if (records() && round.called.add(self)) {
             round.replies.put(self, note(null, true));
         }
-        for (Member member : List.copyOf(round.toCall)) {
-            if (!member.equals(self)) {
-                round.toCall.remove(member);
-                Note request = note(heard.get(member), false);
-                deferred.add(() -> {
-                    var _ = peers.call(member, request)
-                            .whenComplete((reply, _) -> locked(() -> onReply(round, member, reply)));
-                });
+        if (finishIfAgreed(round)) {
+            return;
+        }
+        for (Member member : callees()) {
+            if (!member.equals(self)
+                    && !round.called.contains(member)
+                    && (round.callsAll || quickest.contains(member))) {
+                call(round, member, contact(member));
             }
         }
-        finishIfAgreed(round);
+    }
+
+    private void call(Round round, Member member, Contact contact) {
+        if (contact.beginCall()) {
+            round.called.add(member);
+            Note request = note(contact.lastReply(), false);
+            deferred.add(() -> {
+                var _ = peers.call(member, request)
+                        .whenComplete((reply, _) -> locked(() -> onReply(round, member, contact, reply)));
+            });
+        }
     }
 
     private void look(Round round) {
@@ -297,30 +344,40 @@ public final class Agreement {
         });
     }
 
-    private boolean onReply(Round round, Member member, @Nullable Note reply) {
-        if (reply == null || !reply.from().equals(member)) {
+    /** Returns whether the reply counts. */
+    private boolean onReply(Round round, Member member, Contact contact, @Nullable Note reply) {
+        boolean counts = false;
+        if (reply != null && reply.from().equals(member)) {
+            contact.answered(reply);
+            counts = reply.recorded() && reply.membership().number() == round.membership.number();
+            if (counts) {
+                round.replies.put(member, reply);
+            }
+        } else {
+            contact.failed(pulses);
             round.missed.add(member);
         }
+        round.callsAll |= !counts;
         if (reply != null) {
             hear(reply);
+            // A successor proves a death only by answering a call to the dead one: an old note could be a
+            // predecessor's.
+            if (round.membership.number() == membership.number()
+                    && (reply.from().succeeds(member)
+                            || (reply.from().equals(member)
+                                    && membership.outgoing().contains(member)))) {
+                ended.add(member);
+            }
         }
-        if (reply == null
-                || !reply.recorded()
-                || !reply.from().equals(member)
-                || reply.membership().number() != round.membership.number()) {
-            round.toCall.add(member);
-            return false;
+        if (running != null) {
+            send(running);
         }
-        heard.put(member, reply);
-        round.replies.put(member, reply);
-        return finishIfAgreed(round);
+        return counts;
     }
 
     private boolean finishIfAgreed(Round round) {
         Membership under = round.membership;
-        if (!round.equals(running)
-                || round.replies.size()
-                        < under.settled().size() + under.joining().size()) {
+        if (!round.equals(running) || round.replies.size() < under.quorum()) {
             return false;
         }
         if (under.needsStore() && !round.looked) {
@@ -332,11 +389,13 @@ public final class Agreement {
         }
         List<Long> floors = new ArrayList<>();
         for (int i = 0; i < tails.size(); i++) {
-            floors.add(leastMark(round, under.settled(), i));
-            recordedByAll.accumulateAndGet(i, leastMark(round, round.replies.keySet(), i), Math::max);
+            floors.add(lowMark(round, under.settled(), i, under.spare()));
+            recordedByQuorum.accumulateAndGet(i, lowMark(round, under.members(), i, 0), Math::max);
         }
         var agreed = new Agreed(under, floors);
         last = agreed;
+        roundsUnderMembership++;
+        quickest = Set.copyOf(round.replies.keySet());
         alone = !under.needsStore() && under.members().equals(List.of(self)) && records() ? agreed : null;
         lastNanos = environment.nanoTime();
         running = null;
@@ -347,14 +406,16 @@ public final class Agreement {
         return true;
     }
 
-    private static long leastMark(Round round, Iterable<Member> members, int log) {
-        long least = Long.MAX_VALUE;
-        for (Member member : members) {
-            least = Math.min(
-                    least,
-                    requireNonNull(round.replies.get(member)).logs().get(log).mark());
-        }
-        return least == Long.MAX_VALUE ? 0 : least;
+    /** The least mark of those members that have replied, after so many lower ones. It is 0 if there is none. */
+    private static long lowMark(Round round, List<Member> members, int log, int skipped) {
+        return members.stream()
+                .map(round.replies::get)
+                .filter(Objects::nonNull)
+                .mapToLong(reply -> reply.logs().get(log).mark())
+                .sorted()
+                .skip(skipped)
+                .findFirst()
+                .orElse(0);
     }
 
     /** @param theirs the receiver's last note, if there is one */

@@ -25,17 +25,17 @@ public final class MembershipKeeper {
 
     private static final Logger LOG = LoggerFactory.getLogger(MembershipKeeper.class);
 
-    /** Further nodes are the members' clients. */
-    private static final int SEATS = 3;
-
     /**
      * Silence is counted in pulses, so that a node does not blame others for its own pause. Removal takes a PUT, so
      * it would not shorten the wait for a shorter silence, such as a garbage collection.
      */
     private static final int PULSES_TO_REMOVE = 5;
 
-    /** A node that hears under half of the members, or is none, gives them time to act first. */
+    /** A node that misses several members, or is none, gives them time to act first. */
     private static final int PULSES_TO_REMOVE_AS_OUTSIDER = 25;
+
+    /** No read waits for a spare member, so it goes only once calls to it have failed, and not merely been slow, for so long. */
+    private static final int PULSES_TO_REMOVE_A_SPARE = 10;
 
     /**
      * When a member's calls arrive and its answers do not, this node is probably the slow one. If it removed the others, all
@@ -78,6 +78,7 @@ public final class MembershipKeeper {
     private final Environment environment;
     private final boolean wantsSeat;
     private final BooleanSupplier mayBeReplaced;
+    private final BooleanSupplier mayHaveSpares;
     private volatile long refusedUntilNanos;
     private volatile boolean hasSettled;
     private volatile boolean foundSeatsFull;
@@ -93,6 +94,7 @@ public final class MembershipKeeper {
     /**
      * @param readHeads raises the marks to the heads of the logs in the store
      * @param mayBeReplaced whether there are other nodes that could take over from this one
+     * @param mayHaveSpares whether every node that can serve knows memberships of more than three
      */
     public MembershipKeeper(
             Agreement agreement,
@@ -100,6 +102,7 @@ public final class MembershipKeeper {
             Runnable readHeads,
             boolean wantsSeat,
             BooleanSupplier mayBeReplaced,
+            BooleanSupplier mayHaveSpares,
             Environment environment) {
         this.agreement = agreement;
         self = agreement.self();
@@ -107,6 +110,7 @@ public final class MembershipKeeper {
         this.readHeads = readHeads;
         this.wantsSeat = wantsSeat;
         this.mayBeReplaced = mayBeReplaced;
+        this.mayHaveSpares = mayHaveSpares;
         this.environment = environment;
         refusedUntilNanos = environment.nanoTime();
         seatsFullNanos = environment.nanoTime() - SEAT_KEPT.toNanos();
@@ -135,7 +139,7 @@ public final class MembershipKeeper {
     @CanIgnoreReturnValue
     public boolean keep() {
         wake = new CompletableFuture<>();
-        Membership now = agreement.membership();
+        Membership now = agreement.basis();
         if (now.settled().contains(self) && !agreement.isInformed()) {
             // Until the founding, others may have been reading by the store's head.
             readHeads.run();
@@ -150,8 +154,11 @@ public final class MembershipKeeper {
             }
         }
         Optional<Stall> stall = agreement.stall().filter(found -> found.pulses() >= PULSES_TO_REMOVE);
-        Optional<Membership> change =
-                hasLooked ? stall.flatMap(this::mend).or(() -> enter(now)).or(() -> open(now)) : Optional.empty();
+        Optional<Membership> change = hasLooked
+                ? (stall.isPresent() ? mend(stall.get()) : tidy(now))
+                        .or(() -> enter(now))
+                        .or(() -> open(now))
+                : Optional.empty();
         Duration period = stall.isPresent() ? LOOK_PERIOD_WHEN_STALLED : LOOK_PERIOD;
         if (change.isPresent()) {
             try {
@@ -191,12 +198,13 @@ public final class MembershipKeeper {
     private void giveUpSeat() {
         // A change that was cut short may have landed.
         agreement.adopt(log.newest(agreement.membership()));
-        for (Membership now = agreement.membership(); now.has(self); now = agreement.membership()) {
-            if (now.settled().equals(List.of(self))) {
-                agreement.retire();
-                propose(now.vacated());
+        List<Member> me = List.of(self);
+        for (Membership now = agreement.basis(); now.has(self); now = agreement.basis()) {
+            if (now.mayLose(me)) {
+                propose(now.without(me, mayBeReplaced.getAsBoolean()));
             } else {
-                propose(now.without(List.of(self), mayBeReplaced.getAsBoolean()));
+                agreement.retire();
+                propose(now.settled().equals(me) ? now.vacated() : now.refoundedWithout(me, me));
             }
         }
         if (!agreement.membership().isVacant()) {
@@ -231,12 +239,12 @@ public final class MembershipKeeper {
         if (stall == null || stall.silent().isEmpty() || stall.silent().contains(self)) {
             return "the store does not answer";
         }
-        if (stall.membership().isReplaceableBy(self)
-                || !stall.silent().containsAll(stall.membership().settled())) {
+        if (stall.membership().isReplaceableBy(self) || stall.membership().mayLose(stall.silent(), stall.ended())) {
             return "%s does not answer, and has not been left out, which takes the store".formatted(stall.silent());
         }
-        return "it reaches none of the query nodes that order reads, %s. Start or reconnect one. If they have all stopped for good, run `tidewater forget-query-nodes`"
-                .formatted(stall.membership().settled());
+        boolean reachesNone = stall.silent().containsAll(stall.membership().settled());
+        return "it reaches %s of the query nodes that order reads. Start or reconnect %s. If they have all stopped for good, run `tidewater forget-query-nodes`"
+                .formatted(reachesNone ? "none" : "too few", stall.silent());
     }
 
     private boolean isStarting() {
@@ -260,23 +268,34 @@ public final class MembershipKeeper {
         if (!mayPropose() || silent.isEmpty() || silent.contains(self)) {
             return Optional.empty();
         }
-        boolean patient = !stalled.settled().contains(self)
-                || 2 * stall.silent().size() > stalled.members().size();
+        boolean patient = !stalled.settled().contains(self) || stall.silent().size() > 1;
         if (patient && stall.pulses() < PULSES_TO_REMOVE_AS_OUTSIDER) {
             return Optional.empty();
         }
         if (isStarting() && stall.mayBeSlow() && stall.pulses() < PULSES_FOR_A_FIRST_CALL) {
             return Optional.empty();
         }
-        if (!silent.containsAll(stalled.settled())) {
+        if (stalled.mayLose(silent)) {
             return Optional.of(stalled.without(silent, mayBeReplaced.getAsBoolean()));
         }
-        boolean succeeds = stalled.settled().stream().anyMatch(self::succeeds);
-        if (succeeds && wantsSeat) {
+        if (stalled.mayLose(silent, stall.ended())) {
+            return Optional.of(stalled.refoundedWithout(silent, stall.ended()));
+        }
+        boolean isOver = stalled.isOver(stall.ended());
+        if (isOver && wantsSeat) {
             return Optional.of(stalled.foundedBy(self, mayBeReplaced.getAsBoolean()));
         }
         // Nodes that cannot reach each other all answer while there are no members.
-        return succeeds || stalled.isReplaceableBy(self) ? Optional.of(stalled.vacated()) : Optional.empty();
+        return isOver || stalled.isReplaceableBy(self) ? Optional.of(stalled.vacated()) : Optional.empty();
+    }
+
+    /** While rounds go on, a member frees the seats of failed ones, and stores that the membership is established. */
+    private Optional<Membership> tidy(Membership now) {
+        List<Member> failed = agreement.failing(PULSES_TO_REMOVE_A_SPARE, PULSES_TO_REMOVE_A_CALLER);
+        boolean isDue = (now.spare() > 0 && !failed.isEmpty()) || !now.equals(agreement.membership());
+        return isDue && now.settled().contains(self) && now.outgoing().isEmpty() && failed.size() <= now.spare()
+                ? Optional.of(now.without(failed, false))
+                : Optional.empty();
     }
 
     private Optional<Membership> open(Membership now) {
@@ -295,14 +314,13 @@ public final class MembershipKeeper {
         if (now.isVacant()) {
             return hasPaused ? Optional.of(now.foundedBy(self, mayBeReplaced.getAsBoolean())) : Optional.empty();
         }
-        if (!agreement.hasAgreedUnder(now)) {
+        if (!agreement.hasAgreedUnder(now) || !now.outgoing().isEmpty()) {
             return Optional.empty();
         }
         if (now.has(self)) {
-            agreement.noteInformed(now);
-            return Optional.of(now.settling(self));
+            return Optional.of(settle(now));
         }
-        if (now.members().size() >= SEATS) {
+        if (now.members().size() >= (mayHaveSpares.getAsBoolean() ? Membership.SEATS : Membership.QUORUM)) {
             pauseBeforeJoining = Duration.ZERO;
             seatsFullNanos = time;
             foundSeatsFull = true;
@@ -313,7 +331,18 @@ public final class MembershipKeeper {
                 && (hasSettled
                         ? time - seatedNanos < SEAT_KEPT.toNanos() / 2
                         : time - seatsFullNanos < SEAT_KEPT.toNanos());
-        return !holdsBack && hasPaused ? Optional.of(now.joinedBy(self)) : Optional.empty();
+        if (holdsBack || !hasPaused) {
+            return Optional.empty();
+        }
+        if (now.members().size() < Membership.QUORUM) {
+            return Optional.of(now.joinedBy(self));
+        }
+        return now.joining().isEmpty() ? Optional.of(settle(now)) : Optional.empty();
+    }
+
+    private Membership settle(Membership now) {
+        agreement.noteInformed(now);
+        return now.settling(self);
     }
 
     private void propose(Membership proposal) {

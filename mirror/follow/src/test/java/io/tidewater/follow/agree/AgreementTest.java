@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,11 +30,13 @@ class AgreementTest {
     private final MemoryStore store = new MemoryStore();
     private final Map<String, Node> reachable = new HashMap<>();
     private final Set<Member> hanging = new HashSet<>();
+    private final Set<Member> mute = new HashSet<>();
     private final Set<Member> deaf = new HashSet<>();
     private CompletableFuture<Void> handshake = CompletableFuture.completedFuture(null);
     private long head;
     private int calls;
     private boolean hasPeers;
+    private boolean mayHaveSpares = true;
     private boolean storeIsAway;
     private Runnable afterCreate = () -> {};
 
@@ -46,7 +49,8 @@ class AgreementTest {
             var self = new Member(name, environment.newId(), name, 0, List.of(claim));
             var log = new MembershipLog(watched(), environment);
             agreement = new Agreement(self, List.of(tail), AgreementTest.this::call, log, environment);
-            keeper = new MembershipKeeper(agreement, log, () -> learn(head), wantsSeat, () -> hasPeers, environment);
+            keeper = new MembershipKeeper(
+                    agreement, log, () -> learn(head), wantsSeat, () -> hasPeers, () -> mayHaveSpares, environment);
             reachable.put(name, this);
         }
 
@@ -131,7 +135,8 @@ class AgreementTest {
     }
 
     @Test
-    void aFourthNodeIsAClient() {
+    void aFourthNodeIsAClientWhileAnEarlierReleaseCanServe() {
+        mayHaveSpares = false;
         List<Node> nodes = List.of(settled("a"), settled("b"), settled("c"), settled("d"));
         nodes.getLast().learn(3);
 
@@ -139,6 +144,95 @@ class AgreementTest {
         assertThat(nodes.getLast().keeper.isClient()).isTrue();
         assertThat(nodes.getLast().keeper.isReady()).isTrue();
         assertThat(nodes).allMatch(node -> node.tail.mark() == 3);
+    }
+
+    @Test
+    void fiveOfEightNodesAreMembers() {
+        List<Node> nodes = cluster(8);
+
+        assertThat(nodes).allMatch(node -> node.floor() == 0 && node.keeper.isReady());
+        assertThat(nodes).filteredOn(node -> node.keeper.isClient()).hasSize(3);
+    }
+
+    @Test
+    void twoSilentMembersOfFiveCostOnePulseAndNeedNoStore() {
+        List<Node> nodes = cluster(6);
+        Node client = nodes.getLast();
+        assertThat(client.floor()).isZero();
+        nodes.subList(0, 2).forEach(node -> mute.add(node.agreement.self()));
+        storeIsAway = true;
+        nodes.get(2).learn(4);
+
+        for (Node node : List.of(nodes.get(2), client)) {
+            var round = node.agreement.ask();
+            node.keeper.pulse();
+            assertThat(round).isCompleted();
+            assertThat(node.floor()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void aRoundBetweenPulsesCallsNoMoreMembersThanItNeeds() {
+        List<Node> nodes = cluster(6);
+        nodes.forEach(node -> assertThat(node.floor()).isZero());
+        calls = 0;
+
+        assertThat(nodes.getFirst().agreement.ask()).isCompleted();
+        assertThat(nodes.getLast().agreement.ask()).isCompleted();
+
+        assertThat(calls).isEqualTo(2 + 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "4, 2", "5, 3", "8, 5"})
+    void twoMembersMayDieTogether(int size, int seated) {
+        List<Node> nodes = cluster(size);
+        nodes.getFirst().learn(7);
+        assertThat(nodes.getFirst().floor()).isEqualTo(7);
+        nodes.subList(0, 2).forEach(node -> deaf.add(node.agreement.self()));
+        List<Node> survivors = nodes.subList(2, size);
+
+        runFor(Duration.ofSeconds(30), survivors.toArray(Node[]::new));
+
+        assertThat(survivors).allSatisfy(node -> {
+            assertThat(node.floor()).isEqualTo(7);
+            assertThat(node.agreement.membership().voters()).hasSize(seated).doesNotContainAnyElementsOf(deaf);
+        });
+    }
+
+    @Test
+    void afterAllFiveMembersHaveDiedThreeMustReturn() {
+        List<Node> dead = cluster(5);
+        dead.forEach(node -> deaf.add(node.agreement.self()));
+        head = 9;
+        Node first = successorOf(dead.get(0));
+        successorOf(dead.get(1)).run(100);
+        first.run(100);
+        assertThat(first.agreement.ask()).isNotDone();
+
+        successorOf(dead.get(2)).run(1);
+        first.run(100);
+
+        assertThat(first.floor()).isEqualTo(9);
+    }
+
+    @Test
+    void allFiveMembersMayStopAtOnce() {
+        List<Node> nodes = cluster(5);
+        nodes.forEach(node -> deaf.add(node.agreement.self()));
+
+        nodes.forEach(node -> node.keeper.leave());
+
+        assertThat(nodes.getLast().agreement.membership().isVacant()).isTrue();
+    }
+
+    @Test
+    void fourMembersWriteAFieldThatEarlierReleasesRefuse() {
+        Membership four = cluster(4).getLast().agreement.membership();
+
+        assertThat(Json.MAPPER.valueToTree(four).fieldNames())
+                .toIterable()
+                .containsExactly("number", "founded", "settled", "joining", "spare");
     }
 
     @Test
@@ -399,6 +493,20 @@ class AgreementTest {
         }
     }
 
+    private List<Node> cluster(int size) {
+        hasPeers = true;
+        List<Node> nodes =
+                IntStream.range(0, size).mapToObj(i -> settled("node-" + i)).toList();
+        nodes.forEach(node -> node.run(10));
+        return nodes;
+    }
+
+    private Node successorOf(Node dead) {
+        Member member = dead.agreement.self();
+        deaf.remove(member);
+        return new Node(member.name(), member.claims().getFirst(), true);
+    }
+
     private Node settled(String name) {
         Node node = node(name, true);
         node.run(10);
@@ -411,7 +519,7 @@ class AgreementTest {
 
     private CompletableFuture<Note> call(Member to, Note request) {
         calls++;
-        if (hanging.contains(request.from())) {
+        if (hanging.contains(request.from()) || mute.contains(to)) {
             return new CompletableFuture<>();
         }
         if (deaf.contains(to)) {
