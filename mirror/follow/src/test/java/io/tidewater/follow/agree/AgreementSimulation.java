@@ -30,7 +30,6 @@ final class AgreementSimulation {
     private static final long FAULTS_FROM = 2000;
     private static final long FAULTS_UNTIL = 14_000;
     private static final long RECOVERY = 60_000;
-    private static final IOException NO_REPLY = new IOException("No reply");
 
     record Outcome(long reads, long memberships, List<String> violations) {}
 
@@ -235,7 +234,7 @@ final class AgreementSimulation {
                 }
                 later(
                         arrives || random.nextInt(20) == 0 ? CALL_PATIENCE : 0,
-                        () -> result.completeExceptionally(NO_REPLY));
+                        () -> result.completeExceptionally(new IOException("No reply")));
             });
             return result;
         }
