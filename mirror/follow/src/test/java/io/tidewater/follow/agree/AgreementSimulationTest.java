@@ -19,7 +19,7 @@ class AgreementSimulationTest {
 
     @Test
     void noReadGoesBackHoweverUnfairlyNodesTakeTurns() {
-        assertHolds(SEEDS * 10, TurnTaking::run, 20);
+        assertHolds(SEEDS * 10L, TurnTaking::run, 20);
     }
 
     @Test
