@@ -132,6 +132,17 @@ public final class Settings {
             "query.access_timeout",
             "1m",
             "How long a query node that is cut off from a working store trusts its list of users. After that it serves only the owner.");
+    /**
+     * {@code always} also adds up the upkeep of tenants that would fit each node, and {@code never} spares every hop. Set one only
+     * where {@code auto} has been measured to be wrong. See journal/tenant-owners.md.
+     */
+    public static final Setting<String> QUERY_DIVIDE_TENANTS = choice(
+            "query.divide_tenants",
+            "Whether query nodes pass each tenant's queries to the node that owns it: `always`, `never`, or `auto`, which is once the tenants' tables as stored exceed a quarter of `query.memory_cache`.",
+            "auto",
+            "always",
+            "never");
+
     public static final Setting<String> QUERY_AGREEMENT = choice(
             "query.agreement",
             "Whether query nodes order reads among themselves: `on`, or `off`, with which each read waits for the store.",

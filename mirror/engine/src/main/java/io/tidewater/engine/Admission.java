@@ -163,7 +163,8 @@ final class Admission implements AutoCloseable {
             case HEAVY -> heavyGate;
             case LONG -> longGate;
             case STREAMING -> streamGate;
-            case READING, QUEUED, FETCHING -> throw new IllegalArgumentException("No work is done while " + stage);
+            case READING, FORWARDED, QUEUED, FETCHING ->
+                throw new IllegalArgumentException("No work is done while " + stage);
         };
     }
 

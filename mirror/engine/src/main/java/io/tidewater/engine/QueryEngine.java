@@ -88,6 +88,11 @@ public final class QueryEngine implements AutoCloseable {
         }
     }
 
+    /** How many queries wait for a place. */
+    public int queued() {
+        return admission.queued();
+    }
+
     /** Starts the worker ahead of the first query that needs it. */
     public void startWorker() {
         workers.current();

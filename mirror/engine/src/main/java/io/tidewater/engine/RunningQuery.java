@@ -19,6 +19,8 @@ public final class RunningQuery implements Cancellation {
     public enum Stage {
         /** Waiting for its position or for an equal query, or sending rows that are already computed. */
         READING,
+        /** Waiting for the node that owns its tenant. */
+        FORWARDED,
         QUEUED,
         LOOKUP,
         QUICK,
@@ -106,6 +108,10 @@ public final class RunningQuery implements Cancellation {
         this.client = client;
     }
 
+    public Tenant tenant() {
+        return tenant;
+    }
+
     String user() {
         return tenant.user();
     }
@@ -164,8 +170,29 @@ public final class RunningQuery implements Cancellation {
         provedSmall = !hasProvedLarge();
     }
 
-    boolean hasProvedSmall() {
+    public boolean hasProvedSmall() {
         return provedSmall;
+    }
+
+    public boolean isAmongSmallOnes() {
+        return amongSmallOnes;
+    }
+
+    /** Waits for another node, in no place of this one's. */
+    public <T> T whileForwarded(Supplier<T> wait) {
+        stage = Stage.FORWARDED;
+        try {
+            return wait.get();
+        } finally {
+            stage = Stage.READING;
+        }
+    }
+
+    /** Counts what another node has done for it as its own. */
+    public void noteWorkOfOwner(long nanos, boolean small) {
+        long total = nanosElsewhere() + nanos;
+        timeElsewhere = () -> total;
+        provedSmall = small;
     }
 
     private void awaitPlace(int rank, Consumer<Cancellation> wait) {

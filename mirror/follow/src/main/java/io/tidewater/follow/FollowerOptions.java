@@ -34,12 +34,16 @@ public record FollowerOptions(
         return new FollowerOptions(cacheBytes, cacheBytes, Long.MAX_VALUE, null, retention, Duration.ofMillis(10));
     }
 
+    public static long memoryBytesOf(NodeContext context) {
+        return context.get(Settings.QUERY_MEMORY_CACHE)
+                .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP));
+    }
+
     static FollowerOptions of(NodeContext context) {
         Path cache = context.self().dataDir().resolve("cache");
 
         return new FollowerOptions(
-                context.get(Settings.QUERY_MEMORY_CACHE)
-                        .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),
+                memoryBytesOf(context),
                 context.get(Settings.QUERY_DISK_CACHE).orElseGet(() -> automaticDiskBytes(context, cache)),
                 (long) (Runtime.getRuntime().maxMemory() * BATCHES_SHARE_OF_HEAP),
                 cache,

@@ -27,6 +27,8 @@ import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -130,6 +132,11 @@ final class WrittenMirror {
         begin();
         model.define(position, table.id(), table);
         unpublished.add(new SchemaChange.Define(new Position(position), table));
+    }
+
+    void describe(Attributes database) {
+        begin();
+        unpublished.add(new SchemaChange.OfDatabase(new Position(position), AttributeChange.replacingAll(database)));
     }
 
     void beginCopy(int tableId) {

@@ -509,6 +509,14 @@ public final class KeptShape implements Upkeep.Listener {
         return now != null && now.states().isEmpty();
     }
 
+    boolean answersAllKeys() {
+        Upkeep now = upkeep;
+        return now != null
+                && !now.isStopped()
+                && now.keys().areAll()
+                && !now.states().isEmpty();
+    }
+
     boolean isBarred() {
         return barred;
     }

@@ -137,6 +137,22 @@ public final class Statement {
                 : new Verdict(false, "not now, because " + report.reason());
     }
 
+    /** Whether a shape that holds all keys would answer the run. */
+    public boolean isKeptForAllKeys(Run run) {
+        if (shape == null || shapes.isEmpty() || shapes.values().stream().noneMatch(KeptShape::answersAllKeys)) {
+            return false;
+        }
+        try {
+            List<Boolean> switched = switched(shape, run);
+            Shape set = withSwitches(shape, switched);
+            Question question = Question.of(set, run.evaluator);
+            KeptShape kept = choose(set, switched, question, run);
+            return kept != null && kept.answersAllKeys() && kept.covers(question);
+        } catch (NoShapeException | PgException _) {
+            return false;
+        }
+    }
+
     public boolean hasShape() {
         return shape != null;
     }

@@ -10,7 +10,6 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
-import io.tidewater.base.peer.Standing;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.spread.PeerShares;
@@ -103,8 +102,8 @@ public final class QueryNode implements Node {
                 peerPort,
                 QueryBackend.sessionThreads(),
                 () -> mirror.report().serving());
-        peers.announce(Suppliers.memoizeWithExpiration(
-                () -> report().serving() ? Standing.WHOLE : Standing.ABSENT, STANDING_AGE));
+        peers.announce(
+                Suppliers.memoizeWithExpiration(() -> backend.asOwner().announce(report().serving()), STANDING_AGE));
         userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);
     }
 
@@ -151,6 +150,7 @@ public final class QueryNode implements Node {
         warmUp.close();
         server.close();
         peers.close();
+        backend.asOwner().close();
         shapes.close();
         engine.close();
         mirror.close();

@@ -7,11 +7,12 @@ import static com.google.common.base.Preconditions.checkArgument;
  *
  * @param serving whether it follows the mirror and takes work
  * @param share how many of its tenants it has taken over, out of {@link #WHOLE_SHARE}
+ * @param waiting how many queries wait for a place there
  */
-public record Standing(boolean serving, int share) {
+public record Standing(boolean serving, int share, int waiting) {
     public static final int WHOLE_SHARE = 1024;
-    public static final Standing ABSENT = new Standing(false, 0);
-    public static final Standing WHOLE = new Standing(true, WHOLE_SHARE);
+    public static final Standing ABSENT = new Standing(false, 0, 0);
+    public static final Standing WHOLE = new Standing(true, WHOLE_SHARE, 0);
 
     public Standing {
         checkArgument(share >= 0 && share <= WHOLE_SHARE, "A share of %s", share);

@@ -34,12 +34,15 @@ final class AnsweringEnd {
 
     static Standing standingIn(Frame frame) {
         ByteBuffer body = ByteBuffer.wrap(frame.body());
-        return new Standing(body.get() != 0, body.getInt());
+        return new Standing(body.get() != 0, body.getInt(), body.getInt());
     }
 
     private static Frame frameOf(Standing standing) {
-        byte[] body = new byte[1 + Integer.BYTES];
-        ByteBuffer.wrap(body).put((byte) (standing.serving() ? 1 : 0)).putInt(standing.share());
+        byte[] body = new byte[1 + 2 * Integer.BYTES];
+        ByteBuffer.wrap(body)
+                .put((byte) (standing.serving() ? 1 : 0))
+                .putInt(standing.share())
+                .putInt(standing.waiting());
         return Frame.of(Frame.Type.STANDING, 0, body);
     }
 

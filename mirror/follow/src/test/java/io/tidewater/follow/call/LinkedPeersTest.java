@@ -108,9 +108,9 @@ class LinkedPeersTest {
         assertThat(first.takesWork()).isFalse();
         Eventually.until("the peer is gone", () -> caller.peers.connected().isEmpty());
 
-        start(1, 0, 1).peers.announce(() -> new Standing(true, 7));
+        start(1, 0, 1).peers.announce(() -> new Standing(true, 7, 3));
         Eventually.until(
-                "its standing is known", () -> caller.onlyPeer().standing().equals(new Standing(true, 7)));
+                "its standing is known", () -> caller.onlyPeer().standing().equals(new Standing(true, 7, 3)));
     }
 
     @Test

@@ -56,14 +56,14 @@ final class BoundQuery {
     private static final long VALUE_BYTES = 48;
 
     private final QueryPlan plan;
-    private final StatementScope scope;
+    private final RunScope scope;
     private final RunningQuery running;
     private final Execution execution;
     private final Binding binding;
     private final List<ScanRequest> requests;
     private final Supplier<List<Scan>> scans = Suppliers.memoize(this::planScans);
 
-    BoundQuery(QueryPlan plan, StatementScope scope, Execution execution, RunningQuery running) {
+    BoundQuery(QueryPlan plan, RunScope scope, Execution execution, RunningQuery running) {
         this.plan = plan;
         this.scope = scope;
         this.running = running;
@@ -81,11 +81,15 @@ final class BoundQuery {
         return plan;
     }
 
+    List<ScanRequest> requests() {
+        return requests;
+    }
+
     boolean readsFeed() {
         return requests.stream().anyMatch(ScanRequest::feed);
     }
 
-    StatementScope scope() {
+    RunScope scope() {
         return scope;
     }
 

@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ final class Explanation {
             BoundQuery query,
             String database,
             Router.Description route,
+            Optional<String> owner,
             Command.Explain options,
             @Nullable Measured measured) {
         var explanation = new Explanation(query);
@@ -79,6 +81,7 @@ final class Explanation {
                 : "Read of " + database + " at position " + snapshot.position().value();
         explanation.add(read + "  " + RoughCost.of(query));
         query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
+        owner.ifPresent(text -> explanation.add("Tenant's owner: " + text));
         if (explanation.hidesRows()) {
             explanation.add("Counts and route: not shown, since they would tell of hidden rows");
         } else {

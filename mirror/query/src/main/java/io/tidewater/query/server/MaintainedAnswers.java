@@ -87,6 +87,15 @@ final class MaintainedAnswers {
         shapes.noteQuery();
     }
 
+    /** Whether shapes here would answer it whatever its tenant. Asking counts as no run. */
+    boolean hasAnswer(BoundQuery query) {
+        Form form = forms.getIfPresent(query.plan());
+        return form != null
+                && (form.rest == null
+                        ? form.whole.isKeptForAllKeys(run(query))
+                        : form.parts.stream().allMatch(part -> part.statement.isKeptForAllKeys(run(query))));
+    }
+
     /** Empty if neither the query nor any part of it has a shape. */
     Optional<Form> formOf(BoundQuery query) {
         return Optional.of(query)

@@ -23,6 +23,8 @@ import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.query.activity.Activity;
+import io.tidewater.query.owner.Division;
+import io.tidewater.query.owner.ThisNode;
 import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -37,6 +39,7 @@ import java.util.stream.Stream;
 public final class QueryBackend implements Backend {
     private final Shared shared;
     private final SpreadScans spread;
+    private final ThisNode asOwner;
 
     public QueryBackend(
             NodeContext context,
@@ -49,15 +52,21 @@ public final class QueryBackend implements Backend {
         var maintained = new MaintainedAnswers(context, shapes, engine);
         CLibrary.expectThreads(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)));
         spread = SpreadScans.of(context, mirror::splitRunner);
+        var router = new Router(context, engine, maintained, spread);
+        var translations = new Translations(context.metrics());
+        var runs = new PeerRuns(context, mirror, router, new PeerPlans(translations, users.access()));
+        var division = new Division(context, () -> mirror.latest(Database.LIVE));
+        asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
         shared = new Shared(
                 context,
                 mirror,
-                new Router(context, engine, maintained, spread),
+                router,
+                new Forwarder(context, peers, asOwner, division, engine, maintained),
                 maintained,
                 users,
                 peers,
                 status,
-                new Translations(context.metrics()),
+                translations,
                 new Activity(context),
                 new Workload(context.environment()),
                 new QueryMeters(context.metrics()));
@@ -111,9 +120,14 @@ public final class QueryBackend implements Backend {
         return Stream.of(
                         Convention.DEFINITIONS,
                         SessionReads.SETTINGS,
-                        List.of(ClientEncoding.SETTING, JavaRuns.setting(shared.context())))
+                        List.of(ClientEncoding.SETTING),
+                        Router.settings(shared.context()))
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    public ThisNode asOwner() {
+        return asOwner;
     }
 
     public Activity activity() {

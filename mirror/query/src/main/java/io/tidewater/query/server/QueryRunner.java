@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
+import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.engine.Answer;
@@ -28,6 +29,7 @@ import io.tidewater.query.server.SessionConventions.Meaning;
 import io.tidewater.query.server.Translations.Translated;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SourceIdentifiers;
+import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
@@ -169,7 +171,7 @@ final class QueryRunner implements AutoCloseable {
                 parameters,
                 true,
                 record,
-                run -> compute(run, fetchCheck(query, run), record),
+                run -> compute(run, fetchCheck(query, run.query()), record),
                 discarded -> discarded.rows().close());
         query.ranWith(rows.fields());
         return rows;
@@ -196,7 +198,7 @@ final class QueryRunner implements AutoCloseable {
             Values parameters,
             boolean runs,
             StatementRun record,
-            Function<BoundQuery, T> action,
+            Function<SessionRun, T> action,
             Consumer<T> discard) {
         long startNanos = environment.nanoTime();
         Instant start = environment.now();
@@ -224,8 +226,17 @@ final class QueryRunner implements AutoCloseable {
                     snapshot,
                     reads);
             long workNanos = environment.nanoTime();
-            T result = action.apply(new BoundQuery(
-                    plan, scope, scope.execution(values, transactionStart, messageArrival, runs), running));
+            Execution execution = scope.execution(values, transactionStart, messageArrival, runs);
+            // A rehearsal is to warm this node.
+            var bound = new BoundQuery(
+                    plan,
+                    scope,
+                    Workload.isRehearsal(client)
+                            ? execution
+                            : shared.forwarder().noting(execution),
+                    running);
+            T result = action.apply(new SessionRun(
+                    bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove()));
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });
@@ -409,8 +420,10 @@ final class QueryRunner implements AutoCloseable {
         };
     }
 
-    private QueryRows compute(BoundQuery query, Runnable checkStyle, StatementRun record) {
-        Answer answer = shared.router().answer(query);
+    private QueryRows compute(SessionRun run, Runnable checkStyle, StatementRun record) {
+        BoundQuery query = run.query();
+        Answer answer =
+                shared.forwarder().answer(run).orElseGet(() -> shared.router().answer(query));
         try {
             Snapshot snapshot = query.scope().snapshotIfRead();
             Runnable announce = snapshot == null
@@ -420,7 +433,7 @@ final class QueryRunner implements AutoCloseable {
                     query.plan().fields(),
                     new AnswerRows(answer, query.plan().fields()),
                     announce,
-                    query.scope().changes(),
+                    run.changes(),
                     checkStyle,
                     record,
                     activity::finished);
@@ -430,10 +443,12 @@ final class QueryRunner implements AutoCloseable {
         }
     }
 
-    private Result.Rows explain(BoundQuery query, Command.Explain options) {
+    private Result.Rows explain(SessionRun run, Command.Explain options) {
+        BoundQuery query = run.query();
+        Optional<String> owner = shared.forwarder().ownerOf(query);
         if (!options.analyze()) {
 
-            return Explanation.of(query, client.database(), shared.router().describe(query), options, null);
+            return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, null);
         }
         long start = environment.nanoTime();
         long rows = 0;
@@ -443,9 +458,9 @@ final class QueryRunner implements AutoCloseable {
             }
         }
         if (rows > 0) {
-            query.scope().changes().apply();
+            run.changes().apply();
         }
         var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
-        return Explanation.of(query, client.database(), shared.router().describe(query), options, measured);
+        return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, measured);
     }
 }

@@ -12,7 +12,9 @@ import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.Statement;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,11 @@ final class Router {
         spread = new SpreadTotals(context, scans, engine);
         duckDbRuns = context.metrics().counter("duckdb_runs");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
+    }
+
+    /** The settings of a session that choose routes. They go along with a run to its tenant's owner. */
+    static List<SettingDefinition> settings(NodeContext context) {
+        return List.of(JavaRuns.setting(context));
     }
 
     long maxJavaRows() {

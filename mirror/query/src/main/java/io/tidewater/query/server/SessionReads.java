@@ -162,10 +162,14 @@ final class SessionReads {
 
     /** Starts the work of the current {@link #read} again on a new read, unless its position is fixed or it has moved enough. */
     void moveOn() {
-        if (movesLeft > 0) {
+        if (mayMove()) {
             movesLeft--;
             throw new MovingOn();
         }
+    }
+
+    boolean mayMove() {
+        return movesLeft > 0;
     }
 
     void report(long position) {

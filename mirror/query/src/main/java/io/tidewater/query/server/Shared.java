@@ -13,6 +13,7 @@ record Shared(
         NodeContext context,
         Mirror mirror,
         Router router,
+        Forwarder forwarder,
         MaintainedAnswers maintained,
         Users users,
         QueryPeers peers,

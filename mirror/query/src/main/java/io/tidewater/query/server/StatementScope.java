@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one statement sees besides mirrored rows: the system tables, and the functions that its session computes. */
-final class StatementScope {
+final class StatementScope implements RunScope {
     private static final Duration SLEEP_STEP = Duration.ofMillis(5);
 
     private final Shared shared;
@@ -66,39 +66,41 @@ final class StatementScope {
         return changes;
     }
 
-    SessionSettings settings() {
+    @Override
+    public SessionSettings settings() {
         return client.settings();
     }
 
-    /** The node's limit, whatever the session's. */
-    long maxJavaRows() {
+    @Override
+    public long maxJavaRows() {
         return shared.router().maxJavaRows();
     }
 
-    /** {@code live} or {@code applied}, by whichever name the client knows it. */
-    String database() {
+    @Override
+    public String database() {
         return client.database().equals("applied") ? "applied" : "live";
     }
 
-    Snapshot snapshot() {
+    @Override
+    public Snapshot snapshot() {
         if (snapshot == null) {
             snapshot = reads.read(Function.identity(), _ -> {}, false);
         }
         return snapshot;
     }
 
-    @Nullable
-    Snapshot snapshotIfRead() {
+    @Override
+    public @Nullable Snapshot snapshotIfRead() {
         return snapshot;
     }
 
-    /** See {@link SessionReads#moveOn}. */
-    void moveOn() {
+    @Override
+    public void moveOn() {
         reads.moveOn();
     }
 
-    /** At least the wanted rows. */
-    SystemRows rowsOf(Relation.Table table, WantedRows wanted) {
+    @Override
+    public SystemRows rowsOf(Relation.Table table, WantedRows wanted) {
         SystemRows rows = tables.computeIfAbsent(table, this::fill);
         return rows != null ? rows : catalog().rows(table, wanted, this::snapshot);
     }
@@ -111,8 +113,8 @@ final class StatementScope {
         return catalog().policies(shared.users().names());
     }
 
-    /** For a table that stands for rows which the statement has computed itself. */
-    void supply(Relation.Table table, SystemRows rows) {
+    @Override
+    public void supply(Relation.Table table, SystemRows rows) {
         tables.put(table, rows);
     }
 
@@ -261,7 +263,8 @@ final class StatementScope {
         return text.startsWith("t");
     }
 
-    boolean isOwner() {
+    @Override
+    public boolean isOwner() {
         return rights.grants().owner();
     }
 }

@@ -93,6 +93,10 @@ final class Translations {
             repeatable = plan.isRepeatable();
         }
 
+        Translator.Request request() {
+            return request;
+        }
+
         QueryPlan plan() {
             QueryPlan known = plan.get();
             if (known == null) {
@@ -213,7 +217,8 @@ final class Translations {
         }
     }
 
-    private Translated asWritten(RelationNamespace namespace, Translator.Request request) {
+    /** Its literals stay as they are. */
+    Translated asWritten(RelationNamespace namespace, Translator.Request request) {
         return new Translated(request, find(namespace, request).plan, List.of());
     }
 

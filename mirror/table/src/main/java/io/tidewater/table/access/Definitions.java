@@ -27,6 +27,10 @@ public final class Definitions {
         functions = Suppliers.memoize(() -> Multimaps.index(SourceFunction.all(entries), SourceFunction::name));
     }
 
+    Attributes entries() {
+        return entries;
+    }
+
     public List<SourceFunction> functions() {
         return functions.get().values().asList();
     }

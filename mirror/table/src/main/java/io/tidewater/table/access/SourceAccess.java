@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
 import io.tidewater.table.schema.Attributes;
 import java.util.Collection;
@@ -66,6 +67,8 @@ public final class SourceAccess {
     private final Attributes entries;
     private final Definitions definitions;
     private final Supplier<SourceAccess> rolesAlone;
+    private final Supplier<String> digest = Suppliers.memoize(
+            () -> Hashing.sha256().hashBytes(Json.bytes(attributes())).toString());
     private final Supplier<Map<Long, Role>> roles;
     private final Supplier<Map<String, Role>> rolesByName;
     private final Supplier<Map<Long, Schema>> schemas;
@@ -99,6 +102,16 @@ public final class SourceAccess {
     /** The functions and views that were published with it. Those that decide who reads what hold at every position too. */
     public Definitions definitions() {
         return definitions;
+    }
+
+    /** Those from which {@link #of} makes an equal record. */
+    public Attributes attributes() {
+        return definitions.entries().withTopic(TOPIC, entries);
+    }
+
+    /** The same for equal records, in any process. */
+    public String digest() {
+        return digest.get();
     }
 
     public boolean exists() {

@@ -1,0 +1,159 @@
+package io.tidewater.query.owner;
+
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Metrics;
+import io.tidewater.base.peer.CallKind;
+import io.tidewater.base.peer.QueryPeer;
+import io.tidewater.base.peer.QueryPeer.Health;
+import io.tidewater.query.owner.OwnerReply.Declined;
+import io.tidewater.scan.Cancellation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a tenant's owner do a run. The second owner is asked as well if the first fails or falls silent, or, within a budget, if it
+ * is late. The first answer counts, and the other call is cancelled.
+ */
+public final class OwnerCalls {
+    static final CallKind RUN = new CallKind(1, CallKind.Traffic.BRIEF);
+
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
+
+    /** Lateness may be overload, which hedges must not feed: so many runs earn one, and only a few can be saved up. */
+    private static final int RUNS_PER_HEDGE = 32;
+
+    private static final int MOST_SAVED_HEDGES = 32;
+
+    /** Writes the request for one node. */
+    public interface Request {
+        /** @param whole whether the node has said that it does not know the plan */
+        byte[] to(QueryPeer node, boolean whole);
+    }
+
+    private final Owners owners;
+    private final Environment environment;
+    private final AtomicInteger credit = new AtomicInteger();
+    private final Counter hedges;
+
+    public OwnerCalls(Owners owners, Environment environment, Metrics metrics) {
+        this.owners = owners;
+        this.environment = environment;
+        hedges = metrics.counter("owner_hedges");
+    }
+
+    public OwnerReply ask(QueryPeer owner, TenantHash tenant, Request request, Cancellation cancellation) {
+        if (credit.get() < RUNS_PER_HEDGE * MOST_SAVED_HEDGES) {
+            credit.incrementAndGet();
+        }
+        try (var first = new Call(owner, tenant, request)) {
+            while (!first.await()) {
+                cancellation.check();
+                if (owner.health() == Health.SILENT || (first.isLate() && !owners.isLarge(tenant) && spendCredit())) {
+                    break;
+                }
+            }
+            return first.isSettled() ? first.outcome() : askSecond(first, cancellation);
+        }
+    }
+
+    private OwnerReply askSecond(Call first, Cancellation cancellation) {
+        hedges.increment();
+        try (var second = new Call(owners.second(first.tenant, first.node), first.tenant, first.request)) {
+            while (!first.isAnswered() && !second.isAnswered() && (first.mayAnswer() || second.mayAnswer())) {
+                cancellation.check();
+                environment.await(CompletableFuture.anyOf(first.awaited(), second.awaited()), CHECK_INTERVAL);
+                first.look();
+                second.look();
+            }
+            return second.isAnswered() ? second.outcome() : first.outcome();
+        }
+    }
+
+    private boolean spendCredit() {
+        return credit.getAndUpdate(left -> left >= RUNS_PER_HEDGE ? left - RUNS_PER_HEDGE : left) >= RUNS_PER_HEDGE;
+    }
+
+    private final class Call implements AutoCloseable {
+        private final QueryPeer node;
+        private final TenantHash tenant;
+        private final Request request;
+        private final long startNanos = environment.nanoTime();
+        private CompletableFuture<byte[]> pending;
+        private boolean whole;
+        private @Nullable OwnerReply reply;
+
+        Call(QueryPeer node, TenantHash tenant, Request request) {
+            this.node = node;
+            this.tenant = tenant;
+            this.request = request;
+            pending = node.call(RUN, request.to(node, false));
+        }
+
+        /** Waits a little, and returns whether it has ended. */
+        boolean await() {
+            environment.await(pending, CHECK_INTERVAL);
+            look();
+            return reply != null;
+        }
+
+        void look() {
+            if (reply != null || !pending.isDone()) {
+                return;
+            }
+            OwnerReply got =
+                    pending.isCompletedExceptionally() ? Declined.UNAVAILABLE : OwnerReply.decode(pending.join());
+            if (got == Declined.UNKNOWN_PLAN && !whole) {
+                whole = true;
+                pending = node.call(RUN, request.to(node, true));
+                return;
+            }
+            reply = got;
+            if (got instanceof OwnerReply.Rows rows) {
+                owners.noteWork(tenant, rows.workNanos());
+            }
+            owners.noteTime(node, tenant, elapsedNanos(), got == Declined.UNAVAILABLE);
+        }
+
+        CompletableFuture<?> awaited() {
+            return reply == null ? pending : new CompletableFuture<>();
+        }
+
+        boolean isLate() {
+            return elapsedNanos() > owners.hedgeNanos(tenant);
+        }
+
+        boolean mayAnswer() {
+            return reply == null && node.health() != Health.SILENT;
+        }
+
+        boolean isAnswered() {
+            return !(outcome() instanceof Declined);
+        }
+
+        /** Whether another node would say the same. */
+        boolean isSettled() {
+            return outcome() != Declined.UNAVAILABLE;
+        }
+
+        OwnerReply outcome() {
+            return reply == null ? Declined.UNAVAILABLE : reply;
+        }
+
+        private long elapsedNanos() {
+            return environment.nanoTime() - startNanos;
+        }
+
+        @Override
+        public void close() {
+            if (reply == null) {
+                pending.cancel(false);
+                if (isLate()) {
+                    owners.noteTime(node, tenant, elapsedNanos(), false);
+                }
+            }
+        }
+    }
+}

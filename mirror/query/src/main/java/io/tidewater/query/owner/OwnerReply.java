@@ -1,0 +1,70 @@
+package io.tidewater.query.owner;
+
+import com.google.common.base.Strings;
+import io.tidewater.engine.HeldRows;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+
+/** What a node answers to a run that it was asked to do. */
+public sealed interface OwnerReply {
+    /** @param small see {@link io.tidewater.engine.RecentQueries} */
+    record Rows(HeldRows rows, long workNanos, boolean small) implements OwnerReply {}
+
+    /** An error that the asking node would meet too, or a refusal for overload. */
+    record Failure(PgException error) implements OwnerReply {}
+
+    enum Declined implements OwnerReply {
+        /** It must be sent the plan's definition, and the record of access that goes with it. */
+        UNKNOWN_PLAN,
+        /** It has not reached the position in time, or the call failed. Another node may do better. */
+        UNAVAILABLE,
+        /** A shape would answer at a newer position. */
+        POSITION_PASSED,
+        /** The result is better streamed by the asking node. */
+        TOO_LARGE,
+        /** Anything else. The asking node finds out for itself. */
+        UNABLE
+    }
+
+    default byte[] encode() {
+        var out = new ByteOutput();
+        out.writeBoolean(this instanceof Rows);
+        out.writeBoolean(this instanceof Failure);
+        switch (this) {
+            case Rows(HeldRows rows, long workNanos, boolean small) -> {
+                RowsCodec.write(out, rows);
+                out.writeZigZag(workNanos);
+                out.writeBoolean(small);
+            }
+            case Failure(PgException error) -> {
+                out.writeString(error.state().name());
+                out.writeString(error.getMessage());
+                out.writeString(Strings.nullToEmpty(error.detail()));
+                out.writeString(Strings.nullToEmpty(error.hint()));
+                out.writeVarLong(error.position());
+            }
+            case Declined reason -> out.writeString(reason.name());
+        }
+        return out.toByteArray();
+    }
+
+    static OwnerReply decode(byte[] bytes) {
+        var in = new ByteInput("An owner's reply", bytes);
+        boolean rows = in.readBoolean();
+        boolean failure = in.readBoolean();
+        if (rows) {
+            return new Rows(RowsCodec.read(in), in.readZigZag(), in.readBoolean());
+        }
+        return failure ? new Failure(readError(in)) : Declined.valueOf(in.readString());
+    }
+
+    private static PgException readError(ByteInput in) {
+        var error = new PgException(SqlState.valueOf(in.readString()), in.readString());
+        String detail = in.readString();
+        String hint = in.readString();
+        error = detail.isEmpty() ? error : error.withDetail(detail);
+        return (hint.isEmpty() ? error : error.withHint(hint)).at(in.readVarInt() - 1);
+    }
+}

@@ -1,0 +1,42 @@
+package io.tidewater.query.owner;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** How long one owner takes for this node's runs of small tenants. Its probes can be prompt while its disk or its work is not. */
+final class OwnerTimes {
+    private static final double QUANTILE = 0.95;
+    private static final double STEP = 0.2;
+    private static final long AVOIDED_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Of the last eight tenants. */
+    private static final int MOST_LATE = 4;
+
+    private volatile long quantileNanos = Duration.ofMillis(40).toNanos();
+    private volatile @Nullable Long avoidedSince;
+    private byte late;
+    private long lastTenant;
+
+    /** @param wasLate whether the run was due for a hedge */
+    synchronized void note(TenantHash tenant, long nanos, boolean wasLate, long now) {
+        quantileNanos = (long) (quantileNanos * (1 + STEP * (nanos > quantileNanos ? QUANTILE : QUANTILE - 1)));
+        // All panels of a cold tenant's page are late together.
+        if (tenant.bits() != lastTenant) {
+            lastTenant = tenant.bits();
+            late = (byte) ((late << 1) | (wasLate ? 1 : 0));
+            if (wasLate && Integer.bitCount(Byte.toUnsignedInt(late)) > MOST_LATE) {
+                avoidedSince = now;
+            }
+        }
+    }
+
+    /** About the time that 95% of the runs stay within. */
+    long quantileNanos() {
+        return quantileNanos;
+    }
+
+    boolean isAvoided(long now) {
+        Long since = avoidedSince;
+        return since != null && now - since < AVOIDED_NANOS;
+    }
+}

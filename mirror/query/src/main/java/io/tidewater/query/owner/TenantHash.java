@@ -1,0 +1,38 @@
+package io.tidewater.query.owner;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import io.tidewater.base.peer.Standing;
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.schema.Value;
+
+/** A tenant's place among the nodes. It goes by the value alone, so it is the same for all of the tenant's tables. */
+public record TenantHash(long bits) {
+    /** A number is the same tenant in an integer of any width, and as text. */
+    public static TenantHash of(Value tenant) {
+        return new TenantHash(Words.mix(
+                switch (tenant) {
+                    case Value.OfLong(long number) -> number;
+                    case Value.OfBytes(byte[] bytes) -> {
+                        Long number = Longs.tryParse(new String(bytes, ISO_8859_1));
+                        yield number != null
+                                ? number
+                                : Hashing.farmHashFingerprint64()
+                                        .hashBytes(bytes)
+                                        .asLong();
+                    }
+                }));
+    }
+
+    /** The nodes with the highest claims own it. So a node that comes or goes moves no tenant between two others. */
+    long claimOf(String node) {
+        return Words.mix(bits ^ Words.mix(node.hashCode()));
+    }
+
+    /** A node takes its tenants over by rising step, and has this one once its {@link Standing#share} is greater. */
+    int step() {
+        return Math.floorMod(bits >> Integer.SIZE, Standing.WHOLE_SHARE);
+    }
+}

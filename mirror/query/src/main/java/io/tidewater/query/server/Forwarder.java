@@ -1,0 +1,175 @@
+package io.tidewater.query.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.MapMaker;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.peer.QueryPeer;
+import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.dialect.Execution;
+import io.tidewater.engine.Answer;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.RunningQuery;
+import io.tidewater.pgsql.settings.SettingDefinition;
+import io.tidewater.query.owner.Division;
+import io.tidewater.query.owner.OwnerCalls;
+import io.tidewater.query.owner.OwnerReply;
+import io.tidewater.query.owner.OwnerReply.Declined;
+import io.tidewater.query.owner.Owners;
+import io.tidewater.query.owner.TenantHash;
+import io.tidewater.query.owner.ThisNode;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Passes a tenant's run to its owner. This node has by then chosen the position, checked the rights and bound the values, and it
+ * still confirms the position and sends the rows. So a session cannot tell where its rows were computed.
+ */
+final class Forwarder {
+    /** A longer request would hold up the others on its connection. */
+    private static final int MOST_CHARACTERS = 256 << 10;
+
+    private record Destination(TenantHash tenant, QueryPeer owner, RunInputs inputs) {}
+
+    /** @param told the nodes that have been sent its definition */
+    private record SentPlan(HashCode digest, Set<QueryPeer> told) {}
+
+    private record RunKind(int sql, int sizeKey) {
+        static RunKind of(BoundQuery query) {
+            return new RunKind(query.plan().sql().hashCode(), query.sizeKey());
+        }
+    }
+
+    private final QueryPeers peers;
+    private final ThisNode self;
+    private final Division division;
+    private final Owners owners;
+    private final OwnerCalls calls;
+    private final QueryEngine engine;
+    private final MaintainedAnswers maintained;
+    private final List<SettingDefinition> routeSettings;
+    private final Counter answered;
+    private final Counter declined;
+    private final Map<QueryPlan, SentPlan> sent = new MapMaker().weakKeys().makeMap();
+    private final Cache<RunKind, Boolean> largeResults = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(4096)
+            .expireAfterWrite(Duration.ofMinutes(10))
+            .build();
+
+    Forwarder(
+            NodeContext context,
+            QueryPeers peers,
+            ThisNode self,
+            Division division,
+            QueryEngine engine,
+            MaintainedAnswers maintained) {
+        this.peers = peers;
+        this.self = self;
+        this.division = division;
+        this.engine = engine;
+        this.maintained = maintained;
+        owners = new Owners(self, peers, context.environment());
+        calls = new OwnerCalls(owners, context.environment(), context.metrics());
+        routeSettings = Router.settings(context);
+        answered = context.metrics().counter("owner_answers");
+        declined = context.metrics().counter("owner_declines");
+    }
+
+    /** What a run must be bound with if it is to be passed on. */
+    Execution noting(Execution session) {
+        return peers.connected().isEmpty() || !division.isInForce() ? session : new RunInputs(session);
+    }
+
+    /** Empty if this node is to compute it. */
+    Optional<Answer> answer(SessionRun run) {
+        return destinationOf(run.query()).filter(to -> pays(to, run.query())).flatMap(to -> ask(to, run));
+    }
+
+    /** For EXPLAIN. It follows from the run's own values, and so tells nothing of hidden rows. */
+    Optional<String> ownerOf(BoundQuery query) {
+        return destinationOf(query).map(to -> to.owner.name() + (to.owner.equals(self) ? ", this node" : ""));
+    }
+
+    private Optional<Destination> destinationOf(BoundQuery query) {
+        if (!(query.execution() instanceof RunInputs inputs)
+                || inputs.hasActed()
+                || !query.plan().isRepeatable()) {
+            return Optional.empty();
+        }
+        return division.tenantOf(query.requests()).map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
+    }
+
+    private boolean pays(Destination to, BoundQuery query) {
+        return !to.owner.equals(self)
+                && query.plan().sql().length() + to.inputs.characters() <= MOST_CHARACTERS
+                && (largeResults.estimatedSize() == 0 || largeResults.getIfPresent(RunKind.of(query)) == null)
+                && !maintained.hasAnswer(query);
+    }
+
+    private Optional<Answer> ask(Destination to, SessionRun run) {
+        RunningQuery running = run.query().running();
+        OwnerReply reply = running.whileForwarded(
+                () -> calls.ask(to.owner, to.tenant, (node, whole) -> request(run, to.inputs, node, whole), running));
+        return switch (reply) {
+            case OwnerReply.Rows(var rows, long workNanos, boolean small) -> {
+                answered.increment();
+                running.noteWorkOfOwner(workNanos, small);
+                yield Optional.of(engine.open(rows, running));
+            }
+            case OwnerReply.Failure(var error) -> throw error;
+            case Declined reason -> {
+                if (reason == Declined.POSITION_PASSED) {
+                    run.query().scope().moveOn();
+                } else if (reason == Declined.TOO_LARGE) {
+                    largeResults.put(RunKind.of(run.query()), true);
+                }
+                declined.increment();
+                yield Optional.empty();
+            }
+        };
+    }
+
+    private byte[] request(SessionRun run, RunInputs inputs, QueryPeer node, boolean whole) {
+        BoundQuery query = run.query();
+        SentPlan plan = sent.computeIfAbsent(
+                query.plan(),
+                _ -> new SentPlan(
+                        Hashing.sha256().hashString(run.definition(), UTF_8),
+                        Collections.newSetFromMap(
+                                new MapMaker().concurrencyLevel(1).weakKeys().makeMap())));
+        boolean isNew = !plan.told.contains(node) && plan.told.add(node);
+        return new ForwardedRun(
+                        plan.digest,
+                        isNew || whole ? Optional.of(run.definition()) : Optional.empty(),
+                        whole ? Optional.of(run.meaning().rights().access().attributes()) : Optional.empty(),
+                        query.scope().snapshot().stamp(),
+                        run.mayMove(),
+                        query.running().tenant(),
+                        query.running().isAmongSmallOnes(),
+                        changedRouteSettings(query.scope()),
+                        inputs)
+                .encode();
+    }
+
+    private Map<String, String> changedRouteSettings(RunScope scope) {
+        Map<String, String> changed = new HashMap<>();
+        for (SettingDefinition setting : routeSettings) {
+            String value = scope.settings().get(setting.name());
+            if (!value.equals(setting.defaultValue())) {
+                changed.put(setting.name(), value);
+            }
+        }
+        return changed;
+    }
+}
