@@ -6,7 +6,6 @@ import io.tidewater.apply.commit.Refounder;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.keys.KeyStocker;
-import io.tidewater.apply.tables.JobRunner;
 import io.tidewater.apply.work.MeteredStore;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
@@ -74,7 +73,7 @@ public final class ApplyWorker {
     private final KeyStocker stocker;
     private final KeyCache keys;
     private final DeleteVectors vectors;
-    private final JobRunner jobs;
+    private final JobDuties jobs;
     private final Refounder refounder;
     private final Pace silence;
     private final Map<Duty, Problem> problems = new ConcurrentSkipListMap<>();
@@ -96,7 +95,7 @@ public final class ApplyWorker {
         keys = new KeyCache(bench, keyDisk);
         stocker = new KeyStocker(bench, keyDisk);
         vectors = new DeleteVectors(environment, metered, options.limits().keyCacheBytes() / 4);
-        jobs = new JobRunner(bench, keys, vectors);
+        jobs = new JobDuties(bench, keys, vectors, this::state);
         refounder = new Refounder(bench, options.name(), options.mirror(), () -> ApplyControl.beforeKept(bench));
         silence = new Pace(environment, SILENCE);
     }
@@ -201,6 +200,14 @@ public final class ApplyWorker {
         metrics.watch(
                 "applied_rows_total", this::leading, _ -> state().applied().totalRows());
         metrics.watch(
+                "index_written_bytes_total",
+                this::leading,
+                leader -> leader.committer().indexedBytes());
+        metrics.watch(
+                "index_written_rows_total",
+                this::leading,
+                leader -> leader.committer().indexedRows());
+        metrics.watch(
                 "target_files", this::leading, _ -> sum(table -> table.files().size()));
         metrics.watch(
                 "feed_files", this::leading, _ -> sum(table -> table.feed().size()));
@@ -215,10 +222,14 @@ public final class ApplyWorker {
     }
 
     private Duration standBy(Duty duty) {
-        if (duty == Duty.LEAD) {
-            return watch();
-        }
-        return duty == Duty.RUN_JOBS && loaded ? jobs.step(versions.state().epoch(), false) : POLL;
+        return switch (duty) {
+            case LEAD -> watch();
+            case RUN_JOBS -> loaded ? jobs.compact(false) : POLL;
+            case RUN_INDEX_JOBS -> jobs.index(false);
+            case RUN_MORE_INDEX_JOBS -> jobs.indexBeside();
+            case BEAT_FOR_JOBS -> jobs.beat();
+            default -> POLL;
+        };
     }
 
     private Duration watch() {

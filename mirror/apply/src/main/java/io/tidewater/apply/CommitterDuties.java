@@ -14,11 +14,12 @@ import io.tidewater.apply.cleanup.ShapeSweeper;
 import io.tidewater.apply.commit.Checkpointer;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Purge;
-import io.tidewater.apply.indexes.IndexBuilder;
 import io.tidewater.apply.indexes.IndexChooser;
+import io.tidewater.apply.indexes.LargeBuilds;
+import io.tidewater.apply.indexes.RunJobs;
+import io.tidewater.apply.indexes.SmallBuilds;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.tables.Applier;
-import io.tidewater.apply.tables.JobRunner;
 import io.tidewater.apply.tables.KeyIndexer;
 import io.tidewater.apply.tables.TargetCompactor;
 import io.tidewater.apply.work.Pace;
@@ -51,7 +52,8 @@ final class CommitterDuties {
     private final FeedPager pager;
     private final KeyIndexer indexer;
     private final IndexChooser chooser;
-    private final IndexBuilder indexes;
+    private final SmallBuilds smallBuilds;
+    private final LargeBuilds largeBuilds;
     private final Duration requestsPause;
     private final Duration timePerRun;
     private final Checkpointer checkpointer;
@@ -85,7 +87,9 @@ final class CommitterDuties {
         pager = new FeedPager(bench, committer, options.changesRetention());
         indexer = new KeyIndexer(bench, committer, keys, vectors, purge, options.interval());
         chooser = new IndexChooser(bench, committer, options.indexBudget());
-        indexes = new IndexBuilder(bench, committer, vectors, purge);
+        var runJobs = new RunJobs(options.limits(), committer, purge);
+        smallBuilds = new SmallBuilds(bench, committer, vectors, runJobs);
+        largeBuilds = new LargeBuilds(bench, committer, runJobs);
         requestsPause = Comparators.min(Duration.ofSeconds(2), Comparators.max(POLL, options.interval()));
         timePerRun = Comparators.min(POLL, options.interval().dividedBy(RUNS_PER_ROUND));
         checkpointer = new Checkpointer(bench, committer);
@@ -123,23 +127,27 @@ final class CommitterDuties {
         return changes.captured();
     }
 
-    Duration step(Duty duty, JobRunner jobs) {
+    Duration step(Duty duty, JobDuties jobs) {
         return switch (duty) {
             case LEAD -> committer.heartbeat();
             case COMPACT_CHANGES -> changes.step();
             case APPLY -> applier.step();
             case COMPACT_TABLES -> compactTables();
-            case RUN_JOBS ->
-                tables.hasPostedJobs() ? jobs.step(committer.state().epoch(), true) : POLL;
+            case RUN_JOBS -> tables.hasPostedJobs() ? jobs.compact(true) : POLL;
             case INDEX_KEYS -> indexer.step();
             case CHOOSE_INDEXES -> {
                 chooser.step();
                 yield requestsPause;
             }
-            case BUILD_INDEXES -> pauseAfter(indexes::coverFiles);
-            case BUILD_LARGE_INDEXES -> pauseAfter(indexes::coverLargeFiles);
-            case MERGE_INDEXES -> pauseAfter(indexes::mergeRuns);
-            case MERGE_LARGE_INDEXES -> indexes.mergeLargeRuns() > 0 ? Duration.ZERO : requestsPause;
+            case BUILD_INDEXES -> pauseAfter(smallBuilds::coverFiles);
+            case MERGE_INDEXES -> pauseAfter(smallBuilds::mergeRuns);
+            case BUILD_LARGE_INDEXES -> {
+                largeBuilds.step();
+                yield largeBuilds.hasPostedJobs() ? POLL.dividedBy(3) : POLL;
+            }
+            case RUN_INDEX_JOBS -> largeBuilds.hasPostedJobs() ? jobs.index(true) : POLL.dividedBy(3);
+            case RUN_MORE_INDEX_JOBS -> POLL;
+            case BEAT_FOR_JOBS -> jobs.beat();
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();
             case CLEAN -> clean();

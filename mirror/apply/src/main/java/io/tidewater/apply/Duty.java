@@ -12,11 +12,13 @@ public enum Duty {
     INDEX_KEYS("index keys"),
     CHOOSE_INDEXES("read requests for indexes"),
     BUILD_INDEXES("build indexes"),
-    /** Apart, so that the first build of one index leaves no other without runs for its newest files. */
-    BUILD_LARGE_INDEXES("build large indexes"),
     MERGE_INDEXES("merge indexes"),
-    /** Apart, since each takes minutes, in which new runs would pile up. */
-    MERGE_LARGE_INDEXES("merge large indexes"),
+    /** Posts the runs that those two leave as jobs, and publishes the results. */
+    BUILD_LARGE_INDEXES("build large indexes"),
+    RUN_INDEX_JOBS("write runs of indexes"),
+    /** On a standby, which has the memory for two such jobs. */
+    RUN_MORE_INDEX_JOBS("write further runs of indexes"),
+    BEAT_FOR_JOBS("show that its jobs go on"),
     CHECKPOINT("write a checkpoint"),
     /** Takes up requests to pause and resume. */
     OBEY("read requests to pause or resume"),

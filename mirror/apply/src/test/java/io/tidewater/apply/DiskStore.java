@@ -82,7 +82,8 @@ final class DiskStore implements ObjectStore {
     @Override
     public void delete(String key) {
         delay(60, 0);
-        objects.remove(key);
+        Optional.ofNullable(objects.remove(key))
+                .ifPresent(stored -> checkState(stored.file().toFile().delete()));
     }
 
     private void delay(long millis, long bytes) {

@@ -256,7 +256,20 @@ class TenantRunsTest {
     }
 
     @Test
+    void aLateChildFindsItsOldParentByAnIntegerKey() {
+        int projects = 150_000;
+        mirror.batches.define(family.tables());
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, projects), project -> project % 200);
+        write(TASKS, Operation.INSERT, IntStream.of(3, projects - 1), task -> task);
+        mirror.round();
+        ask(Family.byTenant(TASKS));
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL).values())
+                .containsExactlyInAnyOrder(3L, 199L);
+    }
+
+    @Test
     void aLargeParentTableIsReadWholeOnlyForManyChildren() {
+        family = new Family(Kind.UUID);
         int projects = 150_000;
         mirror.batches.define(family.tables());
         write(PROJECTS, Operation.INSERT, IntStream.range(0, projects), project -> project % 200);

@@ -28,6 +28,8 @@ import java.util.Set;
 
 /** One apply node over a store in memory, stepped on the calling thread. */
 final class TestMirror {
+    private static final Set<Duty> INDEXING = EnumSet.range(Duty.BUILD_INDEXES, Duty.RUN_INDEX_JOBS);
+
     final SeededEnvironment clock = new SeededEnvironment(1);
     final MemoryStore objects = new MemoryStore();
     final FaultyStore store = new FaultyStore(objects);
@@ -108,6 +110,15 @@ final class TestMirror {
                 // More is due at once.
             }
         }
+        while (duties.containsAll(INDEXING) && hasIndexJobs()) {
+            INDEXING.forEach(worker::step);
+        }
+    }
+
+    boolean hasIndexJobs() {
+        String epoch = "jobs/%010d/".formatted(state().epoch().value());
+        return objects.list(epoch, "", 1000).stream()
+                .anyMatch(object -> object.key().endsWith("-index4"));
     }
 
     /** Returns whether more is due within the interval, as it is after a pause that only spreads the writing of runs. */

@@ -38,6 +38,8 @@ public final class Committer {
     private final AtomicLong stagings = new AtomicLong();
     private final Set<Long> openStagings = ConcurrentHashMap.newKeySet();
     private final AtomicLong loggedBytes = new AtomicLong();
+    private final AtomicLong indexedBytes = new AtomicLong();
+    private final AtomicLong indexedRows = new AtomicLong();
     private volatile MirrorState state;
     private volatile boolean leads = true;
 
@@ -84,6 +86,16 @@ public final class Committer {
     /** The size of all entries of this epoch. */
     public long loggedBytes() {
         return loggedBytes.get();
+    }
+
+    /** The size of all runs of indexes that this epoch has published. */
+    public long indexedBytes() {
+        return indexedBytes.get();
+    }
+
+    /** Their entries. */
+    public long indexedRows() {
+        return indexedRows.get();
     }
 
     /** The log's clock, now. It goes on from the last committer's, so no jump of a wall clock can expire anything. */
@@ -157,6 +169,12 @@ public final class Committer {
         startNanos = start + Math.max(0, environment.nanoTime() - stampedNanos - HEARTBEAT.toNanos());
         state = next;
         loggedBytes.addAndGet(payload.length);
+        for (Change change : changes) {
+            if (change instanceof Change.IndexRunAdded added) {
+                indexedBytes.addAndGet(added.run().bytes());
+                indexedRows.addAndGet(added.run().entries());
+            }
+        }
         return true;
     }
 }

@@ -47,7 +47,7 @@ public final class Purge {
     public boolean isDue(TableState table, IndexRun run) {
         return run.links().isEmpty()
                 ? isDue(table, run.fileIds(), run.objects())
-                : run.objects().anyMatch(this::isOld);
+                : committer.clockMillis() - run.labelled().millis() >= dueMillis;
     }
 
     private static boolean holdsDroppedColumn(TableSchema table, TargetFile file) {

@@ -56,6 +56,10 @@ final class CodeMap {
         return true;
     }
 
+    boolean isOpen(long code) {
+        return states[slotOf(code)] == OPEN;
+    }
+
     /** How many have no answer. */
     int open() {
         return size - answered;

@@ -24,6 +24,14 @@ final class Entries {
         return bytes.length > 0 && Longs.max(bytes) > MOST_BYTES;
     }
 
+    /** The heap that they take without dictionaries. */
+    static long flatBytes(RowBlock entries) {
+        return entries.columns().stream()
+                .mapToLong(column -> (long) Long.BYTES * column.size()
+                        + (column instanceof BytesVector strings ? strings.valueBytes(0, strings.size()) : 0))
+                .sum();
+    }
+
     /** Builds run on the virtual threads that the committer's requests need too, and nothing preempts those. */
     @SuppressWarnings("ThreadPriorityCheck")
     static void letOthersRun() {

@@ -1,7 +1,10 @@
 package io.tidewater.apply.indexes;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.key.Key;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyMerge;
 import io.tidewater.table.key.KeyOrder;
@@ -14,7 +17,6 @@ import io.tidewater.table.state.Labels;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.RowPicks;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -29,11 +31,15 @@ final class EntryLayout {
 
     private final List<Column> columns;
     private final List<Integer> sortIds;
+    private final List<Integer> columnIds;
+    private final int sortPlace;
     private final KeyEncoding order;
 
     private EntryLayout(List<Column> columns, List<Integer> sortIds) {
         this.columns = columns;
         this.sortIds = sortIds;
+        columnIds = columns.stream().map(Column::id).toList();
+        sortPlace = columnIds.indexOf(sortIds.getFirst());
         order = new KeyEncoding(columns, sortIds);
     }
 
@@ -59,11 +65,15 @@ final class EntryLayout {
 
     /** Where the column stands that they are sorted by first. */
     int sortPlace() {
-        return placeOf(sortIds.getFirst());
+        return sortPlace;
+    }
+
+    Column sortColumn() {
+        return columns.get(sortPlace);
     }
 
     int placeOf(int columnId) {
-        return columns.stream().map(Column::id).toList().indexOf(columnId);
+        return columnIds.indexOf(columnId);
     }
 
     /** The columns by whose bounds a reader can skip pages. */
@@ -76,22 +86,21 @@ final class EntryLayout {
     }
 
     /** Entries that sort alike keep their order. */
-    Iterator<RowPicks> sort(List<RowBlock> blocks) {
-        if (blocks.isEmpty()) {
-            return Collections.emptyIterator();
-        }
-        int[] sorted = KeyOrder.sort(Keys.concat(blocks.stream().map(this::keys).toList()));
-        int[] blockOf = new int[sorted.length];
-        int[] rowOf = new int[sorted.length];
-        for (int block = 0, at = 0; block < blocks.size(); block++) {
-            for (int row = 0, rows = blocks.get(block).size(); row < rows; row++, at++) {
-                blockOf[at] = block;
-                rowOf[at] = row;
-            }
-        }
-        return Iterators.singletonIterator(new RowPicks(blocks, blockOf, rowOf).take(sorted));
+    RowBlock sorted(RowBlock entries) {
+        return entries.take(KeyOrder.sort(keys(entries)));
     }
 
+    /** The same without copying them. */
+    RowPicks inOrder(RowBlock entries) {
+        return new RowPicks(List.of(entries), new int[entries.size()], KeyOrder.sort(keys(entries)));
+    }
+
+    /** Lies below the keys of all entries that have this one's value, and above those of lesser values. */
+    Key valueKey(RowBlock entries, int row) {
+        return order.key(List.of(requireNonNull(entries.column(sortPlace).value(row))));
+    }
+
+    /** It leaves out most repeats among links. */
     Iterator<RowPicks> merge(List<Iterator<RowBlock>> sorted) {
         return Iterators.transform(
                 new KeyMerge(
@@ -99,11 +108,19 @@ final class EntryLayout {
                         sorted.stream()
                                 .map(blocks -> Iterators.concat(Iterators.transform(blocks, order::pieces)))
                                 .toList()),
-                KeyMerge.Merged::rows);
+                merged -> sortIds.size() < columns.size() ? merged.rows() : withoutRepeats(merged));
+    }
+
+    private static RowPicks withoutRepeats(KeyMerge.Merged merged) {
+        Keys keys = merged.keys();
+        return merged.rows()
+                .take(IntStream.range(0, keys.size())
+                        .filter(at -> at == 0 || keys.compare(at - 1, keys, at) != 0)
+                        .toArray());
     }
 
     /** Only a time can be NULL, and then sorts as zero. */
-    private Keys keys(RowBlock entries) {
+    Keys keys(RowBlock entries) {
         return order.keysOfColumns(place -> entries.column(place) instanceof LongVector numbers
                 ? LongVector.of(numbers.values())
                 : entries.column(place));

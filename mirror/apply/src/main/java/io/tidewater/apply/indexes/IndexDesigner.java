@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /** Says what the index for a want should hold, and in which order. One serves all queries on its column, so it only grows. */
 record IndexDesigner(Workbench bench, IndexBudget budget) {
-    /** Up to so many rows, columns that no query has read yet cost less than building the index again for each. */
-    private static final long GENEROUS_ROWS = 64_000_000;
+    /** Up to so many slices of a million rows, columns that no query has read yet cost less than building the index again. A larger table gets them once queries have shown that they differ. */
+    private static final long GENEROUS_SLICES = 64;
 
     /**
      * Empty if an index that exists will do, or a new one would not pay or not fit. The result has no id yet.
@@ -73,7 +73,11 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
         former.ifPresent(index -> needed.addAll(index.heldColumnIds()));
         order.ifPresent(needed::add);
         List<List<Integer>> choices = new ArrayList<>();
-        if (forPolicy || (table.liveRows() <= GENEROUS_ROWS && (variety.repeats() || !ancestors.isEmpty()))) {
+        boolean generous = table.liveRows() <= GENEROUS_SLICES * bench.limits().sliceRows()
+                || former.filter(index -> !index.heldColumnIds().containsAll(asked))
+                        .isPresent()
+                || 2 * asked.size() > schema.columns().size();
+        if (forPolicy || (generous && (variety.repeats() || !ancestors.isEmpty()))) {
             choices.add(Stream.concat(
                             needed.stream(),
                             schema.columns().stream().filter(sample::isNarrow).map(Column::id))

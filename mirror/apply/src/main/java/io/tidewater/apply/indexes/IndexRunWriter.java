@@ -1,10 +1,9 @@
 package io.tidewater.apply.indexes;
 
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Workbench;
-import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.RowGroup;
@@ -24,27 +23,29 @@ import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Writes runs of one index. Each of its threads sorts one {@link Loads load} at a time, and holds about half of a task's
- * memory. Several loads go through the store to be merged, and are then swept up as orphans.
+ * Writes runs of one index: from target files, one {@link Loads load} at a time, or from other runs. The files of most runs are
+ * one load. Several go through the store to be merged, and are then swept up as orphans.
  */
 public final class IndexRunWriter {
     /** What reading some files gave: their run, or else the ids of those that hold values too long for an index. */
-    public record Outcome(Optional<IndexRun> run, List<Long> refused) {}
+    public record Outcome(Optional<IndexRun> run, List<Long> refused) {
+        static Outcome of(IndexRun run) {
+            return new Outcome(Optional.of(run), List.of());
+        }
+    }
 
-    /** @param adopt makes a page's entries fit for the run that is being written */
-    private record Sorted(List<DataFile> parts, List<DataFile> links, UnaryOperator<RowBlock> adopt) {}
+    private record ReadGroup(RowBlock entries, ColumnStats range) {}
 
     private final Workbench bench;
     private final Supplier<String> names;
@@ -76,104 +77,131 @@ public final class IndexRunWriter {
         labelled = IndexRun.Labelled.in(state);
     }
 
+    /**
+     * Works on one thread.
+     *
+     * @param files in the order of their ids
+     * @param former runs that cover some of them, and are read in their place
+     */
     public Outcome write(List<TargetFile> files, List<IndexRun> former) {
-        return write(files, former, 1);
+        Set<Long> covered =
+                former.stream().flatMap(run -> run.fileIds().stream()).collect(Collectors.toSet());
+        Outcome rest = sort(
+                files.stream().filter(file -> !covered.contains(file.id())).toList(),
+                bench.limits().sortedBytes(),
+                1);
+        return former.isEmpty() || rest.run.isEmpty()
+                ? rest
+                : Outcome.of(merge(
+                        Stream.concat(former.stream(), rest.run.stream()).toList(),
+                        idsOf(files),
+                        files,
+                        ValueRange.ALL,
+                        1));
+    }
+
+    /** @param files in the order of their ids */
+    Outcome sort(List<TargetFile> files, long loadBytes, int threads) {
+        List<Long> fileIds = idsOf(files);
+        Set<Long> refused = new ConcurrentSkipListSet<>();
+        List<IndexRun> runs = new ArrayList<>();
+        for (List<Loads.Share> load : loads.cut(
+                files,
+                loadBytes,
+                file -> new GroupReader(bench, vectors, file).groups().size())) {
+            boolean heavy = load.stream().anyMatch(share -> loads.isHeavy(share.file()));
+            bench.index(heavy, () -> sortLoad(load, fileIds, heavy ? 1 : threads, refused))
+                    .ifPresent(runs::add);
+        }
+        return refused.isEmpty()
+                ? Outcome.of(joined(runs, files, threads))
+                : new Outcome(Optional.empty(), List.copyOf(refused));
+    }
+
+    private IndexRun joined(List<IndexRun> runs, List<TargetFile> files, int threads) {
+        if (runs.size() <= 1) {
+            return runs.isEmpty() ? new IndexRun(idsOf(files), List.of(), List.of()) : runs.getFirst();
+        }
+        return joined(
+                Lists.partition(runs, bench.limits().mergedAtOnce()).stream()
+                        .map(some -> merge(some, idsOf(files), files, ValueRange.ALL, threads))
+                        .toList(),
+                files,
+                threads);
     }
 
     /**
-     * @param files in the order of their ids
-     * @param former runs that cover some of them, and are read in their place where that saves work
+     * The entries of these runs whose values lie in the range, with all their links.
+     *
+     * @param files those with these ids that the table still has
      */
-    Outcome write(List<TargetFile> files, List<IndexRun> former, int threads) {
-        List<Long> fileIds = files.stream().map(TargetFile::id).toList();
-        boolean fitsMemory =
-                files.stream().mapToLong(loads::bytes).sum() <= bench.limits().sortedBytes();
-        List<IndexRun> reused =
-                former.stream().filter(run -> !fitsMemory && isReusable(run)).toList();
-        Set<Long> covered =
-                reused.stream().flatMap(run -> run.fileIds().stream()).collect(Collectors.toSet());
-        List<List<Loads.Share>> unsorted = loads.cut(
-                files.stream().filter(file -> !covered.contains(file.id())).toList(),
-                file -> Collections.binarySearch(fileIds, file.id()),
-                file -> new GroupReader(bench, vectors, file).groups().size());
-        boolean single = reused.isEmpty() && unsorted.size() == 1;
-
-        Set<Long> refused = new ConcurrentSkipListSet<>();
-        List<Sorted> sorted = new ArrayList<>(Lists.transform(reused, run -> reuse(run, files, fileIds)));
-        bench.computeAside(
-                        unsorted,
-                        threads,
-                        load -> bench.index(
-                                load.stream().anyMatch(share -> loads.isHeavy(share.file())),
-                                () -> sort(load, single, Math.max(1, threads / unsorted.size()), refused)))
-                .forEach(load -> load.ifPresent(sorted::add));
-        if (!refused.isEmpty()) {
-            return new Outcome(Optional.empty(), List.copyOf(refused));
-        }
-        Sorted all = single ? sorted.getFirst() : mergeAll(sorted, threads);
-        return new Outcome(Optional.of(new IndexRun(fileIds, all.parts, all.links, labelled)), List.of());
+    IndexRun merge(List<IndexRun> runs, List<Long> fileIds, List<TargetFile> files, ValueRange range, int threads) {
+        Map<Long, Mask> masks = Masks.of(bench, vectors, files);
+        List<PartMerger.Input> entries = runs.stream()
+                .map(run -> new PartMerger.Input(run.parts(), new Renumbering(layout, run, fileIds, masks)))
+                .toList();
+        List<PartMerger.Input> links = runs.stream()
+                .map(run -> new PartMerger.Input(run.links(), pairs -> pairs))
+                .toList();
+        return new IndexRun(
+                fileIds,
+                new PartMerger(bench, names, layout, entries)
+                        .merge(range.widenedTo(layout.sortColumn().type()), threads),
+                new PartMerger(bench, names, EntryLayout.LINKS, links).merge(ValueRange.ALL, threads),
+                IndexRun.Labelled.earliest(runs));
     }
 
-    /** A child's entries are always read from the files, so that they get the labels of today. */
-    private boolean isReusable(IndexRun run) {
-        return ancestry.steps().isEmpty() && run.parts().stream().allMatch(IndexPages::hasBoundedPages);
-    }
-
-    /** Gives each entry its file's new place, and leaves out those whose rows have gone. */
-    private Sorted reuse(IndexRun run, List<TargetFile> files, List<Long> fileIds) {
-        int[] places = run.fileIds().stream()
-                .mapToInt(id -> Collections.binarySearch(fileIds, id))
-                .toArray();
-        List<Mask> deleted = bench.request(
-                Arrays.stream(places).boxed().toList(),
-                place -> place < 0 ? Mask.NONE : vectors.mask(files.get(place).deletes()));
-        return new Sorted(run.parts(), List.of(), entries -> {
-            long[] old = ((LongVector) entries.column(held.size())).values();
-            long[] rows = ((LongVector) entries.column(held.size() + 1)).values();
-            List<ColumnVector> columns = new ArrayList<>(entries.columns());
-            columns.set(
-                    held.size(),
-                    LongVector.of(
-                            Arrays.stream(old).map(place -> places[(int) place]).toArray()));
-            int[] kept = IntStream.range(0, old.length)
-                    .filter(at -> places[(int) old[at]] >= 0
-                            && !deleted.get((int) old[at]).hides((int) rows[at]))
-                    .toArray();
-            return kept.length == old.length ? new RowBlock(columns) : new RowBlock(columns).take(kept);
-        });
+    private static List<Long> idsOf(List<TargetFile> files) {
+        return files.stream().map(TargetFile::id).toList();
     }
 
     /** Once any file is refused, it only looks for others that are. */
-    private Optional<Sorted> sort(List<Loads.Share> load, boolean last, int threads, Set<Long> refused) {
-        List<GroupReader> readers = bench.request(load, share -> new GroupReader(bench, vectors, share.file()));
+    private Optional<IndexRun> sortLoad(List<Loads.Share> load, List<Long> fileIds, int threads, Set<Long> refused) {
         List<RowBlock> blocks = new ArrayList<>();
         List<ColumnStats> ranges = new ArrayList<>();
-        for (int i = 0; i < load.size(); i++) {
-            Loads.Share share = load.get(i);
-            boolean whole = readers.get(i).read(share.of(readers.get(i).groups()), held, (group, rows, live) -> {
-                RowBlock entries = entries(share.place(), group, rows, live);
-                if (entries.size() > 0) {
-                    blocks.add(entries);
-                    ranges.add(group.stats(indexed));
-                }
-                return !Entries.anyIsTooLong(entries);
-            });
-            if (!whole) {
-                refused.add(share.file().id());
-            }
-        }
+        read(load, threads, refused).forEach(group -> {
+            blocks.add(group.entries);
+            ranges.add(group.range);
+        });
         if (!refused.isEmpty()) {
             return Optional.empty();
         }
-        List<RowPicks> links = new ArrayList<>();
+        Outputs outputs = new Outputs(bench, names);
+        var linkWriter = new PartWriter(bench, EntryLayout.LINKS, outputs);
         if (!ancestry.steps().isEmpty()) {
             Lineage written = load.stream()
                     .map(share -> share.file().lineage())
                     .reduce(Lineage::join)
                     .orElseThrow();
-            links.add(RowPicks.of(label(blocks, ranges, written)));
+            linkWriter.add(RowPicks.of(label(blocks, ranges, written, threads)));
         }
-        return Optional.of(store(layout.sort(blocks), links::iterator, last, threads));
+        List<DataFile> links = linkWriter.finish();
+        List<DataFile> parts = new LoadSorter(bench, layout, blocks, threads).write(names, outputs);
+        outputs.finish();
+        return Optional.of(new IndexRun(fileIds, parts, links, labelled));
+    }
+
+    private Stream<ReadGroup> read(List<Loads.Share> load, int threads, Set<Long> refused) {
+        List<GroupReader> readers = bench.request(load, share -> new GroupReader(bench, vectors, share.file()));
+        return bench
+                .computeAside(IntStream.range(0, load.size()).boxed().toList(), threads, i -> {
+                    Loads.Share share = load.get(i);
+                    List<ReadGroup> groups = new ArrayList<>();
+                    boolean whole = readers.get(i)
+                            .read(share.of(readers.get(i).groups()), held, (group, rows, live) -> {
+                                RowBlock entries = entries(share.place(), group, rows, live);
+                                if (entries.size() > 0) {
+                                    groups.add(new ReadGroup(entries, group.stats(indexed)));
+                                }
+                                return !Entries.anyIsTooLong(entries);
+                            });
+                    if (!whole) {
+                        refused.add(share.file().id());
+                    }
+                    return groups;
+                })
+                .stream()
+                .flatMap(List::stream);
     }
 
     private RowBlock entries(int place, RowGroup group, RowBlock block, int[] live) {
@@ -191,51 +219,19 @@ public final class IndexRunWriter {
     }
 
     /** Adds the column of labels to each block, and returns the links. */
-    private RowBlock label(List<RowBlock> blocks, List<ColumnStats> ranges, Lineage written) {
-        List<long[]> codes = blocks.stream()
-                .map(block -> Labels.codes(block.column(held.indexOf(indexed))))
-                .toList();
+    private RowBlock label(List<RowBlock> blocks, List<ColumnStats> ranges, Lineage written, int threads) {
+        List<long[]> codes =
+                bench.computeAside(blocks, threads, block -> Labels.codes(block.column(held.indexOf(indexed))));
         CodeMap labels = new CodeMap();
         codes.forEach(labels::askAll);
         ancestry.label(bench, vectors, labels, ranges, written);
+        List<long[]> answers = bench.computeAside(codes, threads, labels::answersTo);
         for (int i = 0; i < blocks.size(); i++) {
             List<ColumnVector> columns = new ArrayList<>(blocks.get(i).columns());
-            columns.add(LongVector.of(labels.answersTo(codes.get(i))));
+            columns.add(LongVector.of(answers.get(i)));
             blocks.set(i, new RowBlock(columns));
         }
         long[] links = labels.asked().sorted().toArray();
         return RowBlock.of(LongVector.of(links), LongVector.of(labels.answersTo(links)));
-    }
-
-    private Sorted mergeAll(List<Sorted> inputs, int threads) {
-        int most = bench.limits().mergedAtOnce();
-        return inputs.size() <= most
-                ? merge(inputs, true, threads)
-                : mergeAll(
-                        bench.computeAside(Lists.partition(inputs, most), threads, some -> merge(some, false, 1)),
-                        threads);
-    }
-
-    private Sorted merge(List<Sorted> inputs, boolean last, int threads) {
-        return store(
-                layout.merge(inputs.stream()
-                        .map(input -> Iterators.transform(
-                                new PageStream(bench, input.parts, layout.columns()), input.adopt::apply))
-                        .toList()),
-                () -> EntryLayout.LINKS.merge(inputs.stream()
-                        .<Iterator<RowBlock>>map(input -> new PageStream(bench, input.links, Labels.LINK_COLUMNS))
-                        .toList()),
-                last,
-                threads);
-    }
-
-    private Sorted store(Iterator<RowPicks> entries, Supplier<Iterator<RowPicks>> links, boolean last, int threads) {
-        Outputs outputs = new Outputs(bench, names);
-        var sorted = new Sorted(
-                new PartWriter(bench, layout, outputs, last, threads).write(entries),
-                new PartWriter(bench, EntryLayout.LINKS, outputs, last, threads).write(links.get()),
-                UnaryOperator.identity());
-        outputs.finish();
-        return sorted;
     }
 }

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
-/** Cuts the files that an index is to cover into loads: as many entries as one thread sorts in memory. */
+/** Cuts the files that an index is to cover into loads: as many entries as are sorted in memory at once. */
 final class Loads {
     /** One of some equal shares of a file's row groups. */
     record Share(int place, TargetFile file, int index, int count, long bytes) {
@@ -53,24 +53,36 @@ final class Loads {
         return copiesOfStrings > 0 && file.file().groupBytes() > limits.lightGroupBytes();
     }
 
-    /** @param countGroups is asked only about files whose row groups may have ended early */
-    List<List<Share>> cut(
-            List<TargetFile> files, ToIntFunction<TargetFile> placeOf, ToIntFunction<TargetFile> countGroups) {
+    /** Neighbours that make one load together, or single files that make more. */
+    List<List<TargetFile>> group(List<TargetFile> files) {
+        return Tiers.within(limits.loadBytes(), files, this::bytes);
+    }
+
+    /**
+     * Each load consists of shares that one thread reads.
+     *
+     * @param countGroups is asked only about files whose row groups may have ended early
+     */
+    List<List<Share>> cut(List<TargetFile> files, long loadBytes, ToIntFunction<TargetFile> countGroups) {
         List<Share> shares = new ArrayList<>();
-        for (TargetFile file : files) {
+        long allLive = 0;
+        for (int place = 0; place < files.size(); place++) {
+            TargetFile file = files.get(place);
             int groups = file.file().groupBytes() < ParquetWriter.ROW_GROUP_STRING_BYTES
                     ? fullGroups(file.file())
                     : countGroups.applyAsInt(file);
             long live = bytes(file, groups);
+            allLive += live;
             // The live rows may all lie in one share.
             long bytes = live <= limits.sortedBytes() ? live : wholeBytes(file.file(), groups);
             int count = Math.clamp(Math.ceilDiv(bytes, limits.sortedBytes()), 1, groups);
             for (int index = 0; index < count; index++) {
-                shares.add(new Share(placeOf.applyAsInt(file), file, index, count, bytes / count));
+                shares.add(new Share(place, file, index, count, bytes / count));
             }
         }
-        return Tiers.within(
-                limits.sortedBytes(), shares, share -> Math.max(share.bytes, limits.sortedBytes() / MOST_FILES));
+        return allLive <= loadBytes && !files.isEmpty() && files.size() <= MOST_FILES
+                ? List.of(shares)
+                : Tiers.within(loadBytes, shares, share -> Math.max(share.bytes, loadBytes / MOST_FILES));
     }
 
     private long bytes(TargetFile file, int groups) {

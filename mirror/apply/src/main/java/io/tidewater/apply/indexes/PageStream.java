@@ -1,68 +1,85 @@
 package io.tidewater.apply.indexes;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
-import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
-import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.parquet.ByteRange;
+import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
-import io.tidewater.table.schema.Column;
+import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.state.Extent;
-import io.tidewater.table.vector.RowBlock;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The pages of a run, in order. It fetches several at a time, one window ahead of its reader. */
-final class PageStream extends AbstractIterator<RowBlock> {
-    private final Workbench bench;
-    private final List<Column> columns;
-    private final Iterator<List<DataFile>> windows;
-    private Iterator<RowBlock> current = Collections.emptyIterator();
-    private CompletableFuture<Iterator<RowBlock>> ahead;
+/** Some pages of a run, in order. It fetches neighbours together, one window ahead of its reader. */
+final class PageStream extends AbstractIterator<PageStream.Page> {
+    record Page(BoundedFile bounds, ByteSource bytes) {
+        ParquetReader open() {
+            return ParquetReader.open(bounds.file(), bytes);
+        }
+    }
 
-    PageStream(Workbench bench, List<DataFile> parts, List<Column> columns) {
+    private final Workbench bench;
+    private final Iterator<List<BoundedFile>> windows;
+    private Iterator<Page> current;
+    private CompletableFuture<Iterator<Page>> ahead;
+
+    /** It waits for the first window. */
+    PageStream(Workbench bench, List<BoundedFile> pages, long windowBytes) {
         this.bench = bench;
-        this.columns = columns;
-        windows = Iterators.concat(Iterators.transform(
-                parts.iterator(),
-                part -> Tiers.within(
-                                bench.limits().taskBytes()
-                                        / (4L * bench.limits().mergedAtOnce()),
-                                IndexPages.pages(
-                                        part, IndexPages.directoryOf(part).read(bench.environment(), bench.store())),
-                                DataFile::length)
-                        .iterator()));
-        ahead = fetchNext();
+        List<List<BoundedFile>> cut = new ArrayList<>();
+        for (BoundedFile page : pages) {
+            if (cut.isEmpty() || !joins(cut.getLast(), page.file(), windowBytes)) {
+                cut.add(new ArrayList<>());
+            }
+            cut.getLast().add(page);
+        }
+        windows = cut.iterator();
+        current = fetchNext();
+        ahead = CompletableFuture.supplyAsync(
+                this::fetchNext, bench.environment().io());
+    }
+
+    private static boolean joins(List<BoundedFile> window, DataFile page, long windowBytes) {
+        DataFile first = window.getFirst().file();
+        long gap = page.offset() - end(window.getLast().file());
+        return page.object().equals(first.object())
+                && gap >= 0
+                && gap <= ByteRange.CHEAP_GAP_BYTES
+                && end(page) - first.offset() <= windowBytes;
+    }
+
+    private static long end(DataFile page) {
+        return page.offset() + page.length();
     }
 
     @Override
-    protected @Nullable RowBlock computeNext() {
+    protected @Nullable Page computeNext() {
         if (!current.hasNext()) {
             current = bench.join(ahead);
-            ahead = fetchNext();
+            ahead = CompletableFuture.supplyAsync(
+                    this::fetchNext, bench.environment().io());
         }
         return current.hasNext() ? current.next() : endOfData();
     }
 
     /** Only one runs at a time, so it has the windows to itself. */
-    private CompletableFuture<Iterator<RowBlock>> fetchNext() {
-        return CompletableFuture.supplyAsync(
-                () -> windows.hasNext() ? fetch(windows.next()) : Collections.emptyIterator(),
-                bench.environment().io());
-    }
-
-    private Iterator<RowBlock> fetch(List<DataFile> pages) {
-        long start = pages.getFirst().offset();
-        Extent window = new Extent(
-                pages.getFirst().object(),
-                start,
-                Math.toIntExact(pages.getLast().offset() + pages.getLast().length() - start));
-        byte[] bytes = window.read(bench.environment(), bench.store());
+    private Iterator<Page> fetchNext() {
+        if (!windows.hasNext()) {
+            return Collections.emptyIterator();
+        }
+        List<BoundedFile> pages = windows.next();
+        DataFile first = pages.getFirst().file();
+        byte[] bytes = new Extent(
+                        first.object(),
+                        first.offset(),
+                        Math.toIntExact(end(pages.getLast().file()) - first.offset()))
+                .read(bench.environment(), bench.store());
         return pages.stream()
-                .map(page -> IndexPages.read(page, bytes, page.offset() - start, columns))
+                .map(page -> new Page(page, ByteSource.of(bytes, page.file().offset() - first.offset())))
                 .iterator();
     }
 }

@@ -1,7 +1,6 @@
 package io.tidewater.apply.indexes;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.index.IndexPages;
@@ -14,7 +13,6 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -33,49 +31,53 @@ final class PartWriter {
     /** A merge holds the directory of one part of each run. */
     private static final int MOST_PART_PAGES = 1024;
 
-    /** Each thread encodes pages that take this share of a load at a time. */
-    private static final int LOAD_SHARE = 16;
-
     private final Workbench bench;
     private final EntryLayout layout;
     private final Outputs outputs;
-    private final int threads;
+    private final ParquetWriter page;
     private final int pageRows;
     private final long sharedBytes;
     private final List<DataFile> parts = new ArrayList<>();
     private IndexPages part;
-    private final List<List<RowPicks>> waiting = new ArrayList<>();
-    private long waitingBytes;
-    private List<RowPicks> page = new ArrayList<>();
     private int rows;
     private long stringBytes;
     private boolean shared;
     private ColumnVector lastVector = LongVector.of();
     private int lastRow;
 
-    /** @param searched false for entries that will only be merged, which need no small pages */
-    PartWriter(Workbench bench, EntryLayout layout, Outputs outputs, boolean searched, int threads) {
+    PartWriter(Workbench bench, EntryLayout layout, Outputs outputs) {
         this.bench = bench;
         this.layout = layout;
         this.outputs = outputs;
-        this.threads = threads;
-        pageRows = Math.clamp(bench.limits().fileBytes() / 512, LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
-        sharedBytes = searched ? (long) SHARED_BYTES_PER_ROW * pageRows : Integer.MAX_VALUE;
+        page = new ParquetWriter(layout.columns(), List.of(layout.sortColumn().id()));
+        pageRows = pageRows(bench.limits());
+        sharedBytes = (long) SHARED_BYTES_PER_ROW * pageRows;
         part = new IndexPages(layout.bounded());
     }
 
-    /** It is called once. */
-    List<DataFile> write(Iterator<RowPicks> sorted) {
-        sorted.forEachRemaining(this::add);
-        if (rows > 0) {
-            endPage();
-        }
-        encodeWaiting();
+    static boolean isHalfFull(Limits limits, EntryLayout layout, DataFile page) {
+        long strings = page.groupBytes() - (long) Long.BYTES * layout.columns().size() * page.rows();
+        return 2 * page.rows() >= pageRows(limits) || 2 * strings >= MOST_PAGE_STRING_BYTES;
+    }
+
+    private static int pageRows(Limits limits) {
+        return Math.clamp(limits.fileBytes() / 512, LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
+    }
+
+    /** The parts are stored once the outputs are finished. */
+    List<DataFile> finish() {
+        endPage();
         endPart();
         return parts;
     }
 
-    private void add(RowPicks picks) {
+    List<DataFile> finishAndStore() {
+        List<DataFile> all = finish();
+        outputs.finish();
+        return all;
+    }
+
+    void add(RowPicks picks) {
         ColumnVector[] values = picks.vectors(layout.sortPlace());
         ColumnVector[][] strings = IntStream.range(0, layout.columns().size())
                 .filter(place -> !layout.columns().get(place).type().isLong())
@@ -102,7 +104,7 @@ final class PartWriter {
                     shared = true;
                 }
                 if (ends) {
-                    page.add(picks.slice(appended, at));
+                    page.append(picks.slice(appended, at));
                     appended = at;
                     endPage();
                 }
@@ -114,7 +116,7 @@ final class PartWriter {
             lastVector = values[block];
             lastRow = row;
         }
-        page.add(picks.slice(appended, picks.size()));
+        page.append(picks.slice(appended, picks.size()));
     }
 
     private static boolean same(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
@@ -134,43 +136,23 @@ final class PartWriter {
         return (long) Long.BYTES * layout.columns().size() * rows + stringBytes;
     }
 
-    private void endPage() {
-        waiting.add(page);
-        waitingBytes += pageBytes();
-        page = new ArrayList<>();
+    /** The entries that follow share no page with those before. */
+    void endPage() {
+        if (rows > 0) {
+            addPage(page.finishPage());
+        }
         rows = 0;
         stringBytes = 0;
         shared = false;
-        if (waitingBytes >= threads * bench.limits().sortedBytes() / LOAD_SHARE) {
-            encodeWaiting();
-        }
     }
 
-    /** Encoding is four fifths of the work of a merge, and the only part of it that threads can share. */
-    private void encodeWaiting() {
-        List<List<List<RowPicks>>> shares =
-                Lists.partition(List.copyOf(waiting), Math.max(1, Math.ceilDiv(waiting.size(), threads)));
-        for (EncodedFile encoded : Iterables.concat(bench.computeAside(shares, threads, this::encode))) {
-            part.add(encoded);
-            if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PART_PAGES) {
-                endPart();
-            }
+    /** It goes before any entries whose page has not ended, so those must have its value. */
+    void addPage(EncodedFile encoded) {
+        part.add(encoded);
+        if (part.size() >= bench.limits().partBytes() || part.pageCount() == MOST_PART_PAGES) {
+            endPart();
         }
-        waiting.clear();
-        waitingBytes = 0;
-    }
-
-    private List<EncodedFile> encode(List<List<RowPicks>> pages) {
-        var writer = new ParquetWriter(
-                layout.columns(),
-                List.of(layout.columns().get(layout.sortPlace()).id()));
-        List<EncodedFile> encoded = new ArrayList<>();
-        for (List<RowPicks> pieces : pages) {
-            pieces.forEach(writer::append);
-            encoded.add(writer.finishPage());
-            Entries.letOthersRun();
-        }
-        return encoded;
+        Entries.letOthersRun();
     }
 
     private void endPart() {

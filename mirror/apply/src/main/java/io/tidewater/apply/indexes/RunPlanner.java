@@ -3,71 +3,153 @@ package io.tidewater.apply.indexes;
 import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Tiers;
-import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.IndexRun;
-import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.Labels;
+import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Chooses the runs that one index needs next. Each run is kept larger than all smaller ones together, so an index has one for
- * each doubling at most, and an entry is written about as often. Runs beyond the size of one merge double three times at once.
+ * each doubling at most, and an entry is written about as often. Runs of the size of one full merge double three times at once.
+ * A first build writes each entry twice: its merges wait until they are full, or the table is covered.
  */
 final class RunPlanner {
+    /** Most urgent first. */
+    enum Urgency {
+        /** Files that every query has to scan, although the index covers older ones. */
+        NEW_FILES,
+        MERGE,
+        /** The files that a first build has yet to reach. */
+        HISTORY,
+        /** It saves little, and may take many minutes. */
+        TIDYING
+    }
+
     /**
-     * A run to write for these files, in the place of some that exist. It is plain data, and needs nothing of the committer.
+     * A run to write for these files, in the place of some that exist.
      *
+     * @param readsFiles whether it is made from the files, and not from the runs that it replaces
      * @param bytes what sorting it in memory would take
      * @param gain about how many rows it saves a lookup from scanning
      */
     record Job(
-            int tableId,
-            IndexDefinition index,
+            PlacedIndex index,
             List<TargetFile> files,
             List<IndexRun> replaced,
+            boolean readsFiles,
+            Urgency urgency,
             long bytes,
-            long gain) {}
+            long gain) {
+        int tableId() {
+            return index.table().id();
+        }
+
+        long indexId() {
+            return index.index().id();
+        }
+
+        boolean isSmall(Limits limits) {
+            return readsFiles && bytes <= limits.sortedBytes();
+        }
+
+        IndexTask sorting(MirrorState state, List<TargetFile> some) {
+            return task(state, some, List.of(), ValueRange.ALL);
+        }
+
+        IndexTask merging(MirrorState state, List<IndexRun> runs, ValueRange range) {
+            return task(state, files, runs, range);
+        }
+
+        private IndexTask task(MirrorState state, List<TargetFile> some, List<IndexRun> runs, ValueRange range) {
+            return new IndexTask(
+                    state.version().value(),
+                    tableId(),
+                    indexId(),
+                    some.stream().map(TargetFile::id).toList(),
+                    runs,
+                    range);
+        }
+    }
 
     /** A merge of large runs sends gigabytes through the store, to save a lookup a few requests that run side by side. */
     private static final int LARGE_FAN_IN = 8;
 
-    /** A run below this share of a load is written again with any new file. */
+    /** A run below this share of what one thread sorts is written again with any new file. */
     private static final int TINY_SHARE = 32;
 
     /** So that two runs of about one size merge. */
     private static final double NEARLY = 1.25;
 
+    /** Up to so many loads, files are soon sorted. */
+    private static final int FEW_LOADS = 2;
+
     private record Sized(IndexRun run, List<TargetFile> files, long bytes) {}
 
     private final Limits limits;
+    private final Purge purge;
+    private final PlacedIndex index;
     private final TableState table;
-    private final TableIndex index;
     private final LongPredicate isFree;
     private final Loads loads;
+    /** Also those for which a run is being written. */
+    private final List<TargetFile> uncovered;
 
-    /** @param isFree whether the file with an id may be part of a job */
-    RunPlanner(Limits limits, TableState table, TableIndex index, LongPredicate isFree) {
+    /** The predicates are asked about files' ids. */
+    RunPlanner(Limits limits, Purge purge, PlacedIndex index, LongPredicate isBusy, LongPredicate isRefused) {
         this.limits = limits;
-        this.table = table;
+        this.purge = purge;
         this.index = index;
-        this.isFree = isFree;
-        loads = new Loads(limits, table.schema(), index.definition());
+        table = index.table();
+        isFree = isBusy.or(isRefused).negate();
+        loads = index.loads(limits);
+        uncovered = index.index().uncovered(table).stream()
+                .filter(file -> !isRefused.test(file.id()))
+                .toList();
     }
 
-    /** For the files that have no run. Small runs join them at once, which saves writing them twice. */
+    /** For the files that have no run, newest first. */
     List<Job> covers() {
-        List<Job> jobs = covers(index.uncovered(table).stream()
-                .filter(file -> isFree.test(file.id()))
-                .toList());
-        if (jobs.size() != 1) {
-            return jobs;
+        List<TargetFile> free =
+                uncovered.stream().filter(file -> isFree.test(file.id())).toList();
+        if (free.isEmpty()) {
+            return List.of();
         }
-        long bytes = jobs.getFirst().bytes;
+        if (bytes(free) <= limits.loadBytes()) {
+            return List.of(coverWithSmallRuns(free));
+        }
+        Set<Long> ids = free.stream().map(TargetFile::id).collect(Collectors.toSet());
+        List<List<TargetFile>> gaps = Tiers.stretches(
+                table.files().values().stream()
+                        .sorted(Comparator.comparing(file -> file.lineage().lastPosition()))
+                        .toList()
+                        .reversed(),
+                file -> ids.contains(file.id()));
+        List<Job> jobs = new ArrayList<>();
+        for (List<TargetFile> gap : gaps) {
+            Urgency urgency = isFew(bytes(gap)) ? Urgency.NEW_FILES : Urgency.HISTORY;
+            // An index is dropped as soon as its successor covers as much.
+            if (urgency == Urgency.NEW_FILES || !index.isSuperseded()) {
+                loads.group(gap).forEach(files -> jobs.add(job(files, List.of(), urgency)));
+            }
+        }
+        return jobs;
+    }
+
+    /** Small runs join new files at once, which saves writing them twice. */
+    private Job coverWithSmallRuns(List<TargetFile> files) {
+        long bytes = bytes(files);
         List<Sized> joined = new ArrayList<>();
         for (Sized run : freeRuns()) {
             if (run.bytes > Math.max(bytes, limits.sortedBytes() / TINY_SHARE)
@@ -77,92 +159,127 @@ final class RunPlanner {
             joined.add(run);
             bytes += run.bytes;
         }
-        return List.of(job(jobs.getFirst().files, joined));
+        return job(files, joined, Urgency.NEW_FILES);
     }
 
-    List<Job> covers(List<TargetFile> files) {
-        return Tiers.within(largeBytes(), files.reversed(), loads::bytes).stream()
-                .map(some -> job(some, List.of()))
+    List<Job> merges() {
+        List<Sized> runs = freeRuns();
+        return Stream.concat(
+                        doublings(runs.stream().filter(run -> !isLarge(run)).toList()),
+                        largeMerges(runs.stream().filter(this::isLarge).toList()))
                 .toList();
     }
 
-    List<Job> merges(Purge purge) {
-        List<Sized> runs = freeRuns().stream().filter(run -> !isLarge(run)).toList();
+    private Stream<Job> doublings(List<Sized> runs) {
+        int most = limits.mergedAtOnce();
+        boolean awaitsMore = !isFew(bytes(uncovered)) && runs.size() < most;
         int ripe = 0;
         long smaller = 0;
-        for (int i = 0; i < runs.size() && smaller + runs.get(i).bytes <= largeBytes(); i++) {
+        for (int i = 0;
+                i < Math.min(most, runs.size())
+                        && smaller + runs.get(i).bytes <= (awaitsMore ? limits.loadBytes() : fullMergeBytes());
+                i++) {
             ripe = i > 0 && runs.get(i).bytes <= smaller * NEARLY ? i + 1 : ripe;
             smaller += runs.get(i).bytes;
         }
         return Stream.concat(
-                        Stream.of(runs.subList(0, ripe))
-                                .filter(some -> !some.isEmpty())
-                                .map(some -> job(List.of(), some)),
-                        renewals(runs.subList(ripe, runs.size()), purge))
-                .toList();
+                Stream.of(runs.subList(0, ripe))
+                        .filter(some -> !some.isEmpty())
+                        .map(some -> job(List.of(), some, Urgency.MERGE)),
+                renewals(runs.subList(ripe, runs.size())));
     }
 
-    /** Runs stop growing after two such merges, since writing one again would take hours. */
-    List<Job> largeMerges(Purge purge) {
-        List<Sized> runs = freeRuns().stream().filter(this::isLarge).toList();
-        for (int end = LARGE_FAN_IN; end <= runs.size(); end++) {
-            List<Sized> alike = runs.subList(end - LARGE_FAN_IN, end);
-            long largest = alike.getLast().bytes;
-            if (largest <= LARGE_FAN_IN * largeBytes() && largest <= LARGE_FAN_IN / 2 * alike.getFirst().bytes) {
-                return Stream.concat(renewals(runs, purge), Stream.of(job(List.of(), alike)))
-                        .limit(1)
-                        .toList();
-            }
+    /** One at a time, since the store holds its input twice. Runs stop growing after two, since writing one again would take hours. */
+    private Stream<Job> largeMerges(List<Sized> runs) {
+        if (runs.size()
+                < index.index().runs().values().stream()
+                        .map(this::sized)
+                        .filter(this::isLarge)
+                        .count()) {
+            return Stream.empty();
         }
-        return renewals(runs, purge).limit(1).toList();
+        Stream<Job> merges = IntStream.rangeClosed(LARGE_FAN_IN, runs.size())
+                .mapToObj(end -> runs.subList(end - LARGE_FAN_IN, end))
+                .filter(alike -> alike.getLast().bytes
+                        <= Math.min(LARGE_FAN_IN / 2 * fullMergeBytes(), LARGE_FAN_IN / 2 * alike.getFirst().bytes))
+                .map(alike -> job(List.of(), alike, Urgency.TIDYING));
+        return Stream.concat(renewals(runs), merges).limit(1);
     }
 
-    private Stream<Job> renewals(List<Sized> runs, Purge purge) {
+    private Stream<Job> renewals(List<Sized> runs) {
         return runs.stream()
                 .filter(it -> it.run.liveRows(table) < it.run.entries() / 2 || purge.isDue(table, it.run))
-                .map(run -> job(List.of(), List.of(run)));
+                .map(run -> job(List.of(), List.of(run), Urgency.TIDYING));
     }
 
     /** From the smallest up. */
     private List<Sized> freeRuns() {
-        return index.runs().values().stream()
+        return index.index().runs().values().stream()
                 .filter(run -> run.fileIds().stream().allMatch(isFree::test))
-                .map(run -> {
-                    List<TargetFile> files = run.fileIds().stream()
-                            .filter(table.files()::containsKey)
-                            .map(table::file)
-                            .toList();
-                    return new Sized(
-                            run, files, files.stream().mapToLong(loads::bytes).sum());
-                })
+                .map(this::sized)
                 .filter(run -> !run.files.isEmpty())
                 .sorted(Comparator.comparingLong(Sized::bytes))
                 .toList();
     }
 
+    private Sized sized(IndexRun run) {
+        List<TargetFile> files = index.filesAmong(run.fileIds());
+        return new Sized(run, files, bytes(files));
+    }
+
+    private long bytes(List<TargetFile> files) {
+        return files.stream().mapToLong(loads::bytes).sum();
+    }
+
+    private boolean isFew(long bytes) {
+        return bytes <= FEW_LOADS * limits.loadBytes();
+    }
+
     private boolean isLarge(Sized run) {
-        return run.bytes > largeBytes() / 2;
+        return run.bytes > fullMergeBytes() / 2;
     }
 
-    /** What one merge of loads gives, though not all are full. */
-    private long largeBytes() {
-        return limits.sortedBytes() * limits.mergedAtOnce() * 3 / 4;
+    private long fullMergeBytes() {
+        return limits.loadBytes() * limits.mergedAtOnce();
     }
 
-    private Job job(List<TargetFile> uncovered, List<Sized> runs) {
-        List<TargetFile> files = Stream.concat(uncovered.stream(), runs.stream().flatMap(run -> run.files.stream()))
+    /**
+     * A merge keeps a child's labels, and its links also when their rows have gone. Reading the files gives new ones, which is
+     * worth it for a few loads if some children had found no parent.
+     */
+    private boolean isWorthMerging(IndexRun run, long jobBytes) {
+        if (!run.parts().stream().allMatch(IndexPages::hasBoundedPages)) {
+            return false;
+        }
+        return run.links().isEmpty()
+                || !(purge.isDue(table, run)
+                        || run.links().stream().mapToLong(DataFile::rows).sum() > 4 * run.entries()
+                        || (isFew(jobBytes)
+                                && new Value.OfLong(Labels.NONE)
+                                        .equals(run.parts()
+                                                .getFirst()
+                                                .stats(Labels.LABEL)
+                                                .min())));
+    }
+
+    private Job job(List<TargetFile> added, List<Sized> runs, Urgency urgency) {
+        List<TargetFile> files = Stream.concat(added.stream(), runs.stream().flatMap(run -> run.files.stream()))
                 .sorted(Comparator.comparingLong(TargetFile::id))
                 .toList();
+        long bytes = bytes(files);
         return new Job(
-                table.id(),
-                index.definition(),
+                index,
                 files,
                 runs.stream()
                         .map(Sized::run)
                         .sorted(Comparator.comparingLong(IndexRun::id))
                         .toList(),
-                files.stream().mapToLong(loads::bytes).sum(),
-                uncovered.stream().mapToLong(TargetFile::liveRows).sum()
-                        + (long) GroupReader.ROWS_PER_FILE * (uncovered.size() + runs.size()));
+                !added.isEmpty()
+                        || bytes <= limits.sortedBytes()
+                        || !runs.stream().allMatch(it -> isWorthMerging(it.run, bytes)),
+                urgency,
+                bytes,
+                added.stream().mapToLong(TargetFile::liveRows).sum()
+                        + (long) GroupReader.ROWS_PER_FILE * (added.size() + runs.size()));
     }
 }

@@ -4,14 +4,14 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.tidewater.apply.commit.Committer;
-import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.commit.Staging;
-import io.tidewater.apply.indexes.IndexBuilder;
+import io.tidewater.apply.indexes.CompactionRuns;
+import io.tidewater.apply.jobs.JobKind;
+import io.tidewater.apply.jobs.PostedJobs;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Outputs;
-import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.DataFile;
@@ -19,14 +19,11 @@ import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class TargetCompactor {
     private static final Logger LOG = LoggerFactory.getLogger(TargetCompactor.class);
     private static final int MOST_POSTED = 4;
-    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(30);
-    private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
-
-    private record Posted(Staging staging, Rewrite job, Pace patience) {}
 
     private final Workbench bench;
     private final Committer committer;
@@ -46,9 +39,7 @@ public final class TargetCompactor {
     private final KeyCache keys;
     private final DeleteVectors vectors;
     private final RewritePlanner planner;
-    private final JobBoard board;
-    private final IndexBuilder indexes;
-    private final List<Posted> posted = new CopyOnWriteArrayList<>();
+    private final PostedJobs<Rewrite> posted;
     /** By table, how deep the last round found work that it could not post. */
     private Map<Integer, Integer> unfinished = Map.of();
 
@@ -62,8 +53,7 @@ public final class TargetCompactor {
         this.keys = keys;
         this.vectors = vectors;
         planner = new RewritePlanner(bench.limits(), purge);
-        board = new JobBoard(bench);
-        indexes = new IndexBuilder(bench, committer, vectors, purge);
+        posted = new PostedJobs<>(bench, committer, JobKind.COMPACTION);
     }
 
     public boolean hasPostedJobs() {
@@ -72,32 +62,26 @@ public final class TargetCompactor {
 
     /** Adopts the results of posted jobs, and gives up those that failed or whose node seems dead. */
     public void collect() {
-        for (Posted job : List.copyOf(posted)) {
-            ObjectNames.Owner name = job.staging().owner();
-            Optional<JobBoard.Report> report = board.reportOf(name);
-            if (report.isEmpty() && board.claimant(name).isEmpty()) {
-                job.patience().restart();
-            }
-            if (report.isPresent() || job.patience().isDue()) {
-                posted.remove(job);
-                try (Staging staging = job.staging()) {
-                    String failure = report.map(JobBoard.Report::failure).orElse("its node has not answered");
-                    if (failure.isEmpty()) {
-                        adopt(job.job(), report.orElseThrow().files(), staging);
+        posted.collect(ended -> {
+            try {
+                for (PostedJobs.Ended<Rewrite> it : ended) {
+                    if (it.failure().isEmpty()) {
+                        adopt(it.job(), CompactionRuns.decode(it.result()));
                     } else {
                         LOG.warn(
                                 "A compaction of {} will be planned again: {}",
-                                job.job().table().name(),
-                                failure);
+                                it.job().table().name(),
+                                it.failure());
                     }
-                } finally {
-                    board.withdraw(name);
                 }
+            } finally {
+                ended.forEach(it -> it.staging().close());
             }
-        }
+        });
     }
 
-    private void adopt(Rewrite job, List<DataFile> files, Staging staging) {
+    private void adopt(Rewrite job, CompactionRuns written) {
+        List<DataFile> files = written.files();
         TableState table = committer.state().tables().get(job.table().id());
         if (table != null
                 && job.inputs().stream().anyMatch(input -> table.files().containsKey(input.id()))) {
@@ -108,16 +92,14 @@ public final class TargetCompactor {
                         keys.fetch(job.table(), file);
                         return file;
                     });
-            applier.adopt(
-                    List.of(new Rewrite.Result(job, files)),
-                    indexes.coverAhead(table.id(), files, job.lineage(), staging));
+            applier.adopt(List.of(new Rewrite.Result(job, files)), written::changes);
         }
     }
 
     public void plan() {
         MirrorState state = committer.state();
-        Set<Long> busy = posted.stream()
-                .flatMap(job -> job.job().inputs().stream())
+        Set<Long> busy = posted.jobs().stream()
+                .flatMap(job -> job.inputs().stream())
                 .map(TargetFile::id)
                 .collect(Collectors.toSet());
         long nowMicros = Math.max(
@@ -136,8 +118,11 @@ public final class TargetCompactor {
             for (Rewrite job : planner.plan(table.schema(), files, busy, nowMicros)) {
                 if (job.bytes() < bench.limits().settledBytes()) {
                     small.add(job);
-                } else if (posted.size() < MOST_POSTED) {
-                    post(job);
+                } else if (posted.jobs().size() < MOST_POSTED) {
+                    posted.post(List.of(new PostedJobs.Posting<>(
+                            job,
+                            job.encode(),
+                            job.bytes() * (1 + table.indexes().size()))));
                 } else {
                     postponed.put(table.id(), depth);
                 }
@@ -157,18 +142,6 @@ public final class TargetCompactor {
         return Ints.saturatedCast((long) bench.limits().recentFiles() << doublings);
     }
 
-    private void post(Rewrite job) {
-        Duration patience = LEAST_PATIENCE.plusSeconds(job.bytes() / SLOWEST_BYTES_PER_SECOND);
-        Staging staging = committer.staging();
-        try {
-            board.post(staging.owner(), job);
-        } catch (RuntimeException e) {
-            staging.close();
-            throw e;
-        }
-        posted.add(new Posted(staging, job, new Pace(bench.environment(), patience).restart()));
-    }
-
     private void runHere(List<Rewrite> jobs) {
         try (Staging staging = committer.staging()) {
             Inputs inputs = new Inputs(
@@ -179,15 +152,18 @@ public final class TargetCompactor {
                             bench, inputs, vectors, outputs, (file, reader) -> keys.learn(job.table(), file, reader)))
                     .toList();
             outputs.finish();
-            List<IndexBuilder.Prepared> runs = results.stream()
+            List<CompactionRuns> runs = results.stream()
                     .filter(result -> result.job().bytes() >= bench.limits().packedBytes())
-                    .map(result -> indexes.coverAhead(
+                    .map(result -> CompactionRuns.writeSmall(
+                            bench,
+                            vectors,
+                            committer.state(),
                             result.job().table().id(),
                             result.files(),
                             result.job().lineage(),
-                            staging))
+                            staging::nextKey))
                     .toList();
-            applier.adopt(results, (now, changes) -> runs.stream().flatMap(run -> run.apply(now, changes)));
+            applier.adopt(results, (now, changes) -> runs.stream().flatMap(run -> run.changes(now, changes)));
         }
     }
 }

@@ -45,9 +45,24 @@ public record Limits(
         return taskBytes / 2;
     }
 
-    /** How many sorted pieces of an index one merge reads. Each holds a decoded page. */
+    /** The heap in which all of a node's threads do so together: a fifth of it at most. */
+    public long loadBytes() {
+        return Math.clamp(keyCacheBytes / 5 * 4, sortedBytes(), parallelism * taskBytes);
+    }
+
+    /** How many runs of an index one merge reads. Each holds a decoded page. */
     public int mergedAtOnce() {
-        return Math.clamp(taskBytes / (2 * MB), 32, 64);
+        return Math.clamp(taskBytes / (3 * MB / 2), 32, 256);
+    }
+
+    /** A merge of an index's runs is divided into jobs of about so many stored bytes. */
+    public long mergedBytes() {
+        return Math.max(fileBytes, loadBytes() / 4);
+    }
+
+    /** A part of an index's run ends once it has this many bytes. */
+    public int partBytes() {
+        return fileBytes / 2;
     }
 
     /** A column whose values have more rows each, on average, is indexed only if it has many values too. */

@@ -29,9 +29,14 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> 
             return new Labelled(state.applied().position().value(), state.clockMillis());
         }
 
-        /** For the entries of both. */
-        public Labelled join(Labelled other) {
-            return new Labelled(Math.min(position, other.position), Math.min(millis, other.millis));
+        /** For the entries of all these runs together. */
+        public static Labelled earliest(List<IndexRun> runs) {
+            return runs.stream()
+                    .filter(run -> !run.links.isEmpty())
+                    .map(IndexRun::labelled)
+                    .reduce((one, other) ->
+                            new Labelled(Math.min(one.position, other.position), Math.min(one.millis, other.millis)))
+                    .orElse(NEVER);
         }
     }
 

@@ -13,6 +13,8 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ import java.util.stream.Collectors;
 final class StoredRuns {
     private final StoredTables stored;
     private final Set<IndexRun> checked = new HashSet<>();
+
+    /** By table and index, the links of its runs so far. */
+    private final Map<List<Long>, Set<List<Long>>> earlierLinks = new HashMap<>();
 
     StoredRuns(StoredTables stored) {
         this.stored = stored;
@@ -82,10 +87,36 @@ final class StoredRuns {
     private void checkLinks(TableState table, IndexDefinition index, IndexRun run, String what) {
         checkOrder(run.links(), Labels.LINK, what);
         Column referring = table.schema().column(index.columnId()).orElseThrow();
+        List<List<Long>> links = pairs(read(run.links(), Labels.LINK_COLUMNS));
+        List<List<Long>> needed = pairs(read(run.parts(), List.of(referring, Labels.LABEL)));
+        Set<List<Long>> earlier =
+                earlierLinks.computeIfAbsent(List.of((long) table.id(), index.id()), _ -> new HashSet<>());
+        // A merge leaves out the entries of rows that have gone, and keeps their links.
         Promise.requireSameRows(
-                pairs(read(run.links(), Labels.LINK_COLUMNS)),
-                pairs(read(run.parts(), List.of(referring, Labels.LABEL))),
+                links.stream()
+                        .filter(link -> needed.contains(link)
+                                || !(earlier.contains(link) || hasLostRowWith(table, run, referring, link.getFirst())))
+                        .toList(),
+                needed,
                 what);
+        earlier.addAll(links);
+    }
+
+    private boolean hasLostRowWith(TableState table, IndexRun run, Column referring, long code) {
+        return run.fileIds().stream().anyMatch(id -> {
+            TargetFile file = table.files().get(id);
+            if (file == null) {
+                return true;
+            }
+            List<List<Optional<Value>>> rows = new ArrayList<>(stored.read(file.file(), List.of(referring)));
+            for (int row : stored.liveRows(file)) {
+                rows.set(row, List.of());
+            }
+            return rows.stream()
+                    .flatMap(List::stream)
+                    .flatMap(Optional::stream)
+                    .anyMatch(value -> Labels.code(value) == code);
+        });
     }
 
     private static List<List<Long>> pairs(List<List<Optional<Value>>> rows) {

@@ -1,0 +1,35 @@
+package io.tidewater.apply.indexes;
+
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A run's part or page, with its bounds in the column that it is sorted by. A bound that is absent lies above every other. */
+record BoundedFile(
+        DataFile file, @Nullable Value min, @Nullable Value max) {
+    static BoundedFile of(DataFile file, Column sorted) {
+        ColumnStats stats = file.stats(sorted);
+        return new BoundedFile(file, stats.min(), stats.nanCount() > 0 ? null : stats.max());
+    }
+
+    /** Makes one request. */
+    static List<BoundedFile> pagesOf(Workbench bench, DataFile part, Column sorted) {
+        return IndexPages.pages(part, IndexPages.directoryOf(part).read(bench.environment(), bench.store())).stream()
+                .map(page -> of(page, sorted))
+                .toList();
+    }
+
+    long bytes() {
+        return file.length();
+    }
+
+    Optional<Value> onlyValue() {
+        return Optional.ofNullable(min).filter(least -> least.equals(max));
+    }
+}

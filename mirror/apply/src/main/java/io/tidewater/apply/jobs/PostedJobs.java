@@ -1,0 +1,146 @@
+package io.tidewater.apply.jobs;
+
+import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.ObjectNames;
+import io.tidewater.apply.commit.Staging;
+import io.tidewater.apply.work.Pace;
+import io.tidewater.apply.work.Workbench;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * The committer's side of one kind of job. A job ends with a report, or when its node falls silent or takes far too long.
+ * One thread uses it, but any may ask whether it is empty.
+ *
+ * @param <T> what the caller knows a job by
+ */
+public final class PostedJobs<T> {
+    /** @param bytes a measure of its work, of which the slowest node does a megabyte a second */
+    public record Posting<T>(T job, byte[] description, long bytes) {}
+
+    /**
+     * @param staging keeps the job's objects until the caller closes it
+     * @param failure empty if there is a result
+     */
+    public record Ended<T>(T job, Staging staging, byte[] result, String failure) {}
+
+    private static final Duration SILENCE = JobRunner.BEAT.multipliedBy(3);
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(30);
+    private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+    private static final int MOST_LENIENCY = 64;
+
+    private final class Posted {
+        private final T job;
+        private final Staging staging = committer.staging();
+        private final Pace silence = new Pace(bench.environment(), SILENCE.multipliedBy(leniency)).restart();
+        private final Pace patience;
+        private List<String> keys = List.of();
+        private boolean claimed;
+
+        Posted(Posting<T> posting) {
+            job = posting.job;
+            Duration time = LEAST_PATIENCE.plusSeconds(posting.bytes / SLOWEST_BYTES_PER_SECOND);
+            patience = new Pace(bench.environment(), time.multipliedBy(leniency)).restart();
+        }
+
+        Optional<JobBoard.Report> end(JobBoard.Listing listing) {
+            ObjectNames.Owner name = staging.owner();
+            List<String> before = keys;
+            keys = listing.keys().get(name);
+            claimed = listing.isClaimed(name);
+            boolean waits = listing.unclaimed(kind).contains(name);
+            if (waits) {
+                patience.restart();
+            }
+            if (waits || !keys.equals(before)) {
+                silence.restart();
+            }
+            if (listing.isReported(name)) {
+                return board.reportOf(name);
+            }
+            return silence.isDue() || patience.isDue()
+                    ? Optional.of(JobBoard.Report.failed("its node has not answered in time"))
+                    : Optional.empty();
+        }
+    }
+
+    private final Workbench bench;
+    private final Committer committer;
+    private final JobKind kind;
+    private final JobBoard board;
+    private final List<Posted> posted = new CopyOnWriteArrayList<>();
+
+    /** Stretches the waits while jobs fail, so that they end even if every node is slow. */
+    private int leniency = 1;
+
+    public PostedJobs(Workbench bench, Committer committer, JobKind kind) {
+        this.bench = bench;
+        this.committer = committer;
+        this.kind = kind;
+        board = new JobBoard(bench);
+    }
+
+    public boolean isEmpty() {
+        return posted.isEmpty();
+    }
+
+    public List<T> jobs() {
+        return posted.stream().map(it -> it.job).toList();
+    }
+
+    /** How many had a node when they were last collected. */
+    public int claimed() {
+        return (int) posted.stream().filter(it -> it.claimed).count();
+    }
+
+    /** They count as posted even if this throws. One that has not reached the board then ends as failed. */
+    public void post(List<Posting<T>> postings) {
+        Map<ObjectNames.Owner, byte[]> descriptions = new LinkedHashMap<>();
+        for (Posting<T> posting : postings) {
+            var job = new Posted(posting);
+            posted.add(job);
+            descriptions.put(job.staging.owner(), posting.description);
+        }
+        bench.request(List.copyOf(descriptions.entrySet()), job -> {
+            board.post(job.getKey(), kind, job.getValue());
+            return job;
+        });
+    }
+
+    /** Hands over the jobs that have ended, if any have, and takes them off the board. */
+    public void collect(Consumer<List<Ended<T>>> receiver) {
+        if (posted.isEmpty()) {
+            return;
+        }
+        JobBoard.Listing listing = board.list(committer.state().epoch().value());
+        List<Ended<T>> ended = bench
+                .request(
+                        List.copyOf(posted),
+                        it -> it.end(listing)
+                                .map(report -> new Ended<>(it.job, it.staging, report.result(), report.failure())))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (ended.isEmpty()) {
+            return;
+        }
+        List<ObjectNames.Owner> names =
+                ended.stream().map(it -> it.staging.owner()).toList();
+        posted.removeIf(it -> names.contains(it.staging.owner()));
+        boolean anySucceeded = ended.stream().anyMatch(it -> it.failure.isEmpty());
+        leniency = Math.clamp(anySucceeded ? leniency / 2 : 2L * leniency, 1, MOST_LENIENCY);
+        try {
+            receiver.accept(ended);
+        } finally {
+            bench.request(names, name -> {
+                board.withdraw(name, kind, listing);
+                return name;
+            });
+        }
+    }
+}

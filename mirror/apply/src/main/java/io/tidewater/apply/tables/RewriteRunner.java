@@ -1,0 +1,36 @@
+package io.tidewater.apply.tables;
+
+import io.tidewater.apply.indexes.IndexLane;
+import io.tidewater.apply.jobs.JobRunner;
+import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.work.Inputs;
+import io.tidewater.apply.work.Outputs;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.TargetFile;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Does a compaction that {@link TargetCompactor} has posted, and indexes its files.
+ *
+ * @param keys learns the files' keys, on the committer
+ */
+public record RewriteRunner(Workbench bench, DeleteVectors vectors, IndexLane lane, Optional<KeyCache> keys)
+        implements JobRunner.Work {
+    @Override
+    public byte[] run(byte[] description, Supplier<String> names) {
+        Rewrite rewrite = Rewrite.decode(description);
+        Outputs outputs = new Outputs(bench, names);
+        Inputs inputs = new Inputs(bench, rewrite.inputs().stream().map(TargetFile::file));
+        Rewrite.Result result = rewrite.run(
+                bench,
+                inputs,
+                vectors,
+                outputs,
+                (file, reader) -> keys.ifPresent(cache -> cache.learn(rewrite.table(), file, reader)));
+        outputs.finish();
+        return lane.cover(rewrite.table().id(), result.files(), rewrite.lineage(), names)
+                .encode();
+    }
+}
