@@ -4,6 +4,7 @@ import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
@@ -60,6 +61,11 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     @Override
     public Object definition(int tableId) {
         return snapshot.definition(tableId);
+    }
+
+    @Override
+    public Tenants tenants(int tableId, int columnId) {
+        return snapshot.tenants(tableId, columnId);
     }
 
     @Override

@@ -32,6 +32,7 @@ import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
+import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
@@ -340,6 +341,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         metrics.watch("memory_cache_bytes", storage.memory()::usedBytes);
         metrics.watch("memory_cache_loads_total", storage.memory()::loads);
         metrics.watch("disk_cache_bytes", storage.disk()::usedBytes);
+        Supplier<Optional<TableCaches>> caches = () -> follower.timeline().map(Timeline::caches);
+        metrics.watch("slice_loads_total", caches, now -> now.slices().loads());
+        metrics.watch(
+                "slice_memory_bytes",
+                () -> storage.memory().shelterBytes() - storage.memory().roomInShelter());
+        metrics.watch("slice_disk_bytes", caches, now -> now.chunkStore().bytes());
         metrics.watch("fetches_total", storage::fetches);
         metrics.watch("fetched_bytes_total", storage::bytesFetched);
         agreeing.map(Agreeing::agreement).ifPresent(agreement -> {

@@ -85,6 +85,7 @@ final class Preparation {
         List<TableParts> tables = Lists.transform(caches.inUse(live::has), live::parts);
         var warmer = new Warmer(caches, limit);
         warmer.fetchRuns(tables);
+        tables.forEach(warmer::fetchDeletes);
         warmer.fetchRecent(tables);
     }
 

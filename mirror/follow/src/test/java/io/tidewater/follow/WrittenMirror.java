@@ -277,6 +277,15 @@ final class WrittenMirror {
     void index(int tableId, LongFunction<IndexDefinition> withId) {
         IndexDefinition index = withId.apply(state.version().next().value());
         commit(List.of(new Change.IndexDefined(tableId, index)));
+        cover(tableId, index);
+    }
+
+    /** Adds one run for the files that the index lacks. */
+    void cover(int tableId, IndexDefinition index) {
+        List<TargetFile> files = state.table(tableId).indexes().get(index.id()).uncovered(state.table(tableId));
+        if (files.isEmpty()) {
+            return;
+        }
         var writer = new IndexRunWriter(
                 new Workbench(
                         environment, store, new Limits(1, 1 << 26, 1 << 20, 1 << 24, 1 << 20, 4, 1 << 26, 1, 4, 512)),
@@ -286,11 +295,7 @@ final class WrittenMirror {
                 tableId,
                 index);
         commit(List.of(new Change.IndexRunAdded(
-                tableId,
-                index.id(),
-                writer.write(List.copyOf(state.table(tableId).files().values()), List.of())
-                        .run()
-                        .orElseThrow())));
+                tableId, index.id(), writer.write(files, List.of()).run().orElseThrow())));
     }
 
     void commit(List<Change> changes) {

@@ -12,6 +12,8 @@ public final class ReadException extends RuntimeException {
     public enum Reason {
         /** The store cannot be reached, or the node is still starting. */
         UNAVAILABLE("57P03"),
+        /** Too many reads wait for their turn. */
+        BUSY("53000"),
         /** The data is older than the session allows. */
         TOO_STALE("55000"),
         /** The table is being copied from the source, and holds only some of its rows. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Values of recent files wait in a queue of their own. Others may use all the room that these leave, but can push them
  * out of only a share of the cache.
  *
- * <p>So do sheltered values, which nothing else can push out of half of it. They are used too seldom for a second chance to
+ * <p>So do sheltered values, which nothing else can push out of their own share. They are used too seldom for a second chance to
  * save them from a stream of new files, and are dear to load for their size.
  */
 public final class BoundedCache {
@@ -38,11 +39,12 @@ public final class BoundedCache {
     /** Filled slots, the next to be evicted first. */
     private static final class Queue {
         final SequencedSet<Slot<?>> slots = new LinkedHashSet<>();
-        long bytes;
+        final AtomicLong bytes = new AtomicLong();
     }
 
     private final long capacityBytes;
     private final long othersBytes;
+    private final long shelterBytes;
     private final Environment environment;
     private final Queue recents = new Queue();
     private final Queue others = new Queue();
@@ -51,11 +53,11 @@ public final class BoundedCache {
     private long lentBytes;
 
     public BoundedCache(long capacityBytes, Environment environment) {
-        this(capacityBytes, capacityBytes / 4, environment);
+        this(capacityBytes, capacityBytes / 4, capacityBytes / 2, environment);
     }
 
-    /** @param othersBytes that share */
-    BoundedCache(long capacityBytes, long othersBytes, Environment environment) {
+    BoundedCache(long capacityBytes, long othersBytes, long shelterBytes, Environment environment) {
+        this.shelterBytes = shelterBytes;
         this.othersBytes = othersBytes;
         this.capacityBytes = capacityBytes;
         this.environment = environment;
@@ -80,12 +82,25 @@ public final class BoundedCache {
     }
 
     public synchronized long usedBytes() {
-        return recents.bytes + others.bytes + sheltered.bytes;
+        return recents.bytes.get() + others.bytes.get() + sheltered.bytes.get();
     }
 
     /** How much more of recent files it would keep without evicting any of them. */
     public synchronized long roomForRecents() {
-        return capacityBytes - othersBytes - recents.bytes;
+        return capacityBytes - sheltered.bytes.get() - shareOfOthers() - recents.bytes.get();
+    }
+
+    public long shelterBytes() {
+        return shelterBytes;
+    }
+
+    /** How much more it can shelter. */
+    public long roomInShelter() {
+        return Math.max(0, shelterBytes - sheltered.bytes.get());
+    }
+
+    private long shareOfOthers() {
+        return Math.clamp((capacityBytes - sheltered.bytes.get()) / 2, 0, othersBytes);
     }
 
     public synchronized long loads() {
@@ -125,10 +140,10 @@ public final class BoundedCache {
     }
 
     private Queue overItsShare(long room) {
-        if (sheltered.bytes > room / 2) {
+        if (sheltered.bytes.get() > Math.min(shelterBytes, room / 4 * 3)) {
             return sheltered;
         }
-        return others.bytes > othersBytes || recents.slots.isEmpty() ? others : recents;
+        return others.bytes.get() > shareOfOthers() || recents.slots.isEmpty() ? others : recents;
     }
 
     /** The place of one value, which may vanish at any time and is then loaded again. */
@@ -232,12 +247,12 @@ public final class BoundedCache {
         private void join(Queue next) {
             queue = next;
             queue.slots.addLast(this);
-            queue.bytes += weight;
+            queue.bytes.addAndGet(weight);
         }
 
         private void leaveQueue() {
             queue.slots.remove(this);
-            queue.bytes -= weight;
+            queue.bytes.addAndGet(-weight);
         }
 
         /** Null if the load is now this thread's to do. */

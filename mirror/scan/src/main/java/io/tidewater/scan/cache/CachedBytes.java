@@ -16,7 +16,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -39,7 +41,7 @@ public final class CachedBytes implements FileBytes {
     private final Storage storage;
     private final UUID history;
     private final DataFile file;
-    private final BooleanSupplier recent;
+    private final BiFunction<BoundedCache, ByteRange, Slot<Block>> slots;
     private final Supplier<HashCode> identity = Suppliers.memoize(this::identity);
     private final NavigableMap<Integer, Piece> pieces = new TreeMap<>();
 
@@ -49,10 +51,24 @@ public final class CachedBytes implements FileBytes {
 
     /** @param recent see {@link BoundedCache#newSlot(BooleanSupplier)} */
     public CachedBytes(Storage storage, DataFile file, BooleanSupplier recent) {
+        this(storage, file, (cache, _) -> cache.newSlot(recent));
+    }
+
+    /** The disk cache shelters its bytes from an offset on. */
+    public static CachedBytes shelteredFrom(int offset, Storage storage, DataFile file) {
+        return new CachedBytes(
+                storage,
+                file,
+                (cache, range) -> range.from() >= offset && cache.equals(storage.disk())
+                        ? cache.newShelteredSlot(() -> true)
+                        : cache.newSlot(() -> range.to() > offset));
+    }
+
+    private CachedBytes(Storage storage, DataFile file, BiFunction<BoundedCache, ByteRange, Slot<Block>> slots) {
         this.storage = storage;
         history = storage.history();
         this.file = file;
-        this.recent = recent;
+        this.slots = slots;
         if (size() > MAX_IN_MEMORY_BYTES) {
             storage.claimLeftBlocks(identity).forEach(this::adopt);
         }
@@ -97,6 +113,11 @@ public final class CachedBytes implements FileBytes {
     @Override
     public void readAhead(int from, int length) {
         piecesOf(from, from + length).forEach(this::readAhead);
+    }
+
+    /** Starts fetching a small range that a query is about to wait for. */
+    public void readSoon(int from, int length) {
+        piecesOf(from, from + length).forEach(piece -> start(piece, storage::readSoon));
     }
 
     @Override
@@ -172,7 +193,7 @@ public final class CachedBytes implements FileBytes {
 
     private synchronized Piece add(ByteRange range) {
         var piece = new Piece(
-                range, (isInMemory(range) ? storage.memory() : storage.disk()).newSlot(recent), new AtomicBoolean());
+                range, slots.apply(isInMemory(range) ? storage.memory() : storage.disk(), range), new AtomicBoolean());
         pieces.put(range.from(), piece);
         return piece;
     }
@@ -192,8 +213,12 @@ public final class CachedBytes implements FileBytes {
     }
 
     private void readAhead(Piece piece) {
+        start(piece, storage::readAhead);
+    }
+
+    private void start(Piece piece, Predicate<Runnable> lane) {
         if (!piece.slot.isClaimed() && piece.asked.compareAndSet(false, true)) {
-            boolean started = storage.readAhead(() -> {
+            boolean started = lane.test(() -> {
                 try {
                     load(piece);
                 } finally {

@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tasks that nobody waits for, run in order on a bounded number of threads. */
-final class Errands {
+public final class Errands {
     private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
 
     private final Executor executor;
@@ -17,14 +17,14 @@ final class Errands {
     private final Queue<Runnable> queued = new ArrayDeque<>();
     private int threads;
 
-    Errands(Executor executor, int maxThreads, int maxQueued) {
+    public Errands(Executor executor, int maxThreads, int maxQueued) {
         this.executor = executor;
         this.maxThreads = maxThreads;
         this.maxQueued = maxQueued;
     }
 
     /** Returns false if there is no room for the task. */
-    boolean offer(Runnable task) {
+    public boolean offer(Runnable task) {
         synchronized (this) {
             if (threads == maxThreads) {
                 return queued.size() < maxQueued && queued.add(task);

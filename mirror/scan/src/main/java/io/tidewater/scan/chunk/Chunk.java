@@ -1,116 +1,73 @@
 package io.tidewater.scan.chunk;
 
-import com.google.common.primitives.Longs;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Predicate;
-import io.tidewater.table.filter.Filter;
-import io.tidewater.table.key.KeyIntersection;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.Value;
-import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
-import io.tidewater.table.vector.ColumnVector;
-import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.RowBlock;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Some rows of a table in memory, sorted by key, and a mask of those that have since been replaced. It is immutable. */
+/**
+ * Some rows of a table that this node holds, and a mask of those that have since been replaced. Neither ever changes. Reading
+ * the columns of one that is in a {@link ChunkStore} may throw {@link io.tidewater.scan.cache.LocalBytes.Lost}.
+ */
 public final class Chunk implements Predicate.Rows {
     public static final int MAX_ROWS = 8192;
+    /** A stored chunk of so many live rows is not merged with others. */
+    public static final int SETTLED_ROWS = 1024;
     /** Up to so many rows, packing them and keeping their bounds would take more room than it saves. */
     static final int FEW_ROWS = 96;
 
-    private static final long OWN_BYTES = 160;
-    private static final int BYTES_PER_COLUMN = 32;
-
-    private final ChunkLayout layout;
-    private final int rows;
-    private final DecodedColumn[] columns;
-    private final ColumnStats @Nullable [] stats;
-    private final int[] firstKeyHashes;
-    private final long newestBatch;
-    /** For each row, the batch at which it was gathered. Absent if that is the newest for all. */
-    private final @Nullable DecodedColumn batches;
-
-    private final long bytes;
+    private final ChunkColumns columns;
     private final long @Nullable [] hidden;
     private final int liveRows;
 
-    Chunk(ChunkLayout layout, List<ColumnVector> vectors, LongVector rowBatches) {
-        this.layout = layout;
-        rows = rowBatches.size();
-        columns = new DecodedColumn[vectors.size()];
-        ColumnStats[] bounds = rows > FEW_ROWS ? new ColumnStats[columns.length] : null;
-        long size = OWN_BYTES + rows / Byte.SIZE;
-        for (int i = 0; i < columns.length; i++) {
-            Column column = layout.columns().get(i);
-            ValueOrder order = ValueOrder.of(column.type());
-            if (bounds == null) {
-                columns[i] = DecodedColumn.forOneUse(vectors.get(i), order);
-            } else {
-                columns[i] = DecodedColumn.of(vectors.get(i), order);
-                bounds[i] = order == ValueOrder.INTEGERS ? boundsOf(column, (LongVector) vectors.get(i)) : UNBOUNDED;
-            }
-            size += BYTES_PER_COLUMN + columns[i].retainedBytes();
-        }
-        stats = bounds;
-        firstKeyHashes = columns[layout.firstKeyPlace()].hashesOfRuns();
-        newestBatch = Longs.max(rowBatches.values());
-        batches = Longs.min(rowBatches.values()) == newestBatch
-                ? null
-                : rows > FEW_ROWS
-                        ? DecodedColumn.of(rowBatches, ValueOrder.INTEGERS)
-                        : DecodedColumn.forOneUse(rowBatches, ValueOrder.INTEGERS);
-        bytes = size + (long) Integer.BYTES * firstKeyHashes.length + (batches == null ? 0 : batches.retainedBytes());
-        hidden = null;
-        liveRows = rows;
-    }
-
-    private Chunk(Chunk same, long[] hidden) {
-        layout = same.layout;
-        rows = same.rows;
-        columns = same.columns;
-        stats = same.stats;
-        firstKeyHashes = same.firstKeyHashes;
-        newestBatch = same.newestBatch;
-        batches = same.batches;
-        bytes = same.bytes;
+    Chunk(ChunkColumns columns, long @Nullable [] hidden) {
+        this.columns = columns;
         this.hidden = hidden;
-        liveRows = rows - Bits.count(hidden);
-    }
-
-    private static ColumnStats boundsOf(Column column, LongVector vector) {
-        long[] nulls = vector.nulls();
-        long[] values = (nulls == null ? vector : vector.take(Bits.clearBits(nulls, vector.size()))).values();
-        return values.length == 0
-                ? new ColumnStats(column.id(), vector.size(), 0, null, null)
-                : new ColumnStats(
-                        column.id(),
-                        vector.size() - values.length,
-                        0,
-                        new Value.OfLong(Longs.min(values)),
-                        new Value.OfLong(Longs.max(values)));
+        liveRows = columns.rows() - (hidden == null ? 0 : Bits.count(hidden));
     }
 
     /** Hidden ones included. */
     @Override
     public int rows() {
-        return rows;
+        return columns.rows();
     }
 
     public int liveRows() {
         return liveRows;
     }
 
+    /** The heap that it needs at all times. */
     public long retainedBytes() {
-        return bytes;
+        return columns.retainedBytes() + maskBytes();
+    }
+
+    public long maskBytes() {
+        return hidden == null ? 0 : (long) Long.BYTES * hidden.length;
+    }
+
+    /** What it takes of the disk cache. */
+    public long storedBytes() {
+        StoredPage page = columns.stored();
+        return page == null ? 0 : page.length();
+    }
+
+    /** Tells its store that it is still needed. */
+    public void noteKept() {
+        Optional.ofNullable(columns.stored()).ifPresent(StoredPage::noteKept);
+    }
+
+    /** Frees what it takes of the caches, for all that share its {@link #storage}. */
+    public void release() {
+        Optional.ofNullable(columns.stored()).ifPresent(StoredPage::release);
     }
 
     /** The same for chunks that differ only in their masks, and so share their memory. */
@@ -118,20 +75,28 @@ public final class Chunk implements Predicate.Rows {
         return columns;
     }
 
-    /** The last batch at which any of its rows was gathered. */
     @Override
     public long recency() {
-        return newestBatch;
+        return 0;
     }
 
     @Override
     public ColumnStats stats(Column column) {
-        return stats == null ? UNBOUNDED : stats[layout.placeOf(column.id())];
+        return columns.stats(column);
     }
 
     @Override
     public DecodedColumn column(Column column) {
-        return columns[layout.placeOf(column.id())];
+        return columns.at(placeOf(column));
+    }
+
+    /** Those that are not decoded take one read. */
+    public DecodedColumn[] read(List<Column> wanted) {
+        return columns.of(wanted);
+    }
+
+    public boolean isDecoded(Column column) {
+        return columns.ifDecoded(placeOf(column)) != null;
     }
 
     @Override
@@ -141,44 +106,50 @@ public final class Chunk implements Predicate.Rows {
 
     /** See {@link DecodedColumn#hashesOfRuns}. They must not be changed. */
     public int[] firstKeyHashes() {
-        return firstKeyHashes;
+        return columns.firstKeyHashes();
     }
 
-    public Keys keys() {
-        return layout.keys().keysOfColumns(place -> columns[place].vector());
+    /** One for each row. They stay in memory from now on, and must not be changed. */
+    public int[] hashes(Column column) {
+        return columns.hashes(placeOf(column));
+    }
+
+    /** The same with at least one for each value. */
+    public int[] hashesOfValues(Column column) {
+        return placeOf(column) == columns.layout().firstKeyPlace() ? firstKeyHashes() : hashes(column);
     }
 
     public Selection live() {
-        Selection selection = Selection.all(rows);
+        Selection selection = Selection.all(rows());
         selection.remove(hidden);
         return selection;
     }
 
-    /** The live rows that were gathered after the batch. */
-    public Selection newerThan(long batch) {
-        if (newestBatch <= batch) {
-            return Selection.none(rows);
+    /** The live rows that a chunk of the same {@link #storage} hides. */
+    public Selection liveUnlikeIn(Chunk other) {
+        Selection selection = live();
+        selection.retain(other.hidden);
+        return selection;
+    }
+
+    /** At least the live rows that were written after the position. */
+    public Selection writtenAfter(long position) {
+        RowAges ages = columns.ages();
+        if (ages != null && ages.newest() <= position) {
+            return Selection.none(rows());
         }
         Selection selection = live();
-        if (batches != null) {
-            batches.retain(
-                    ValueSet.range(ValueOrder.INTEGERS, new Filter.Bound(new Value.OfLong(batch), false), null),
-                    selection);
+        if (ages != null) {
+            selection.retainIf(row -> ages.position(row) > position);
         }
         return selection;
     }
 
-    /** Hides the rows that have any of the keys, which come in sorted runs. Returns this very chunk if no live row has. */
-    public Chunk without(List<Keys> replaced) {
-        if (replaced.isEmpty()) {
-            return this;
-        }
-        Keys keys = keys();
+    /** Hides the rows that {@link ReplacedRows#mark} finds. Returns this very chunk if none of them is live. */
+    public Chunk without(Function<Keys, List<Keys>> replacing) {
         long[] bits = copyOfMask();
-        for (Keys probes : replaced) {
-            KeyIntersection.forEachMatch(keys, probes, (row, _) -> Bits.set(bits, row));
-        }
-        return rows - Bits.count(bits) == liveRows ? this : new Chunk(this, bits);
+        ReplacedRows.mark(columns.layout().keysOf(read(columns.layout().keyColumns())), replacing, bits);
+        return rows() - Bits.count(bits) == liveRows ? this : new Chunk(columns, bits);
     }
 
     /** Hides the rows in which the column has any of the values. */
@@ -190,22 +161,18 @@ public final class Chunk implements Predicate.Rows {
         }
         long[] bits = copyOfMask();
         Arrays.stream(having.rows()).forEach(row -> Bits.set(bits, row));
-        return new Chunk(this, bits);
+        return new Chunk(columns, bits);
+    }
+
+    ChunkColumns columns() {
+        return columns;
+    }
+
+    private int placeOf(Column column) {
+        return columns.layout().placeOf(column.id());
     }
 
     private long[] copyOfMask() {
-        return hidden == null ? Bits.allocate(rows) : hidden.clone();
-    }
-
-    RowBlock take(int[] taken) {
-        List<ColumnVector> vectors = new ArrayList<>(columns.length);
-        for (DecodedColumn column : columns) {
-            vectors.add(column.take(taken));
-        }
-        return new RowBlock(vectors);
-    }
-
-    ColumnVector batchesOf(int[] taken) {
-        return batches == null ? LongVector.repeat(newestBatch, taken.length) : batches.take(taken);
+        return hidden == null ? Bits.allocate(rows()) : hidden.clone();
     }
 }

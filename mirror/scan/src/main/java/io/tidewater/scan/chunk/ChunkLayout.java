@@ -1,22 +1,25 @@
 package io.tidewater.scan.chunk;
 
 import com.google.common.primitives.ImmutableIntArray;
+import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.Keys;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /** The columns that some chunks hold. The table's key is always among them, since replaced rows are found by it. */
 public final class ChunkLayout {
-    private final TableSchema table;
+    private final List<Column> keyColumns;
     private final List<Column> columns;
     private final ImmutableIntArray ids;
     private final KeyEncoding keys;
     private final int firstKeyPlace;
 
     public ChunkLayout(TableSchema table, IntPredicate holds) {
-        this.table = table;
+        keyColumns = table.keyColumns();
         columns = table.columns().stream()
                 .filter(column ->
                         holds.test(column.id()) || table.keyColumnIds().contains(column.id()))
@@ -47,8 +50,8 @@ public final class ChunkLayout {
         return true;
     }
 
-    public ChunkLayout with(ImmutableIntArray columnIds) {
-        return new ChunkLayout(table, id -> holds(id) || columnIds.contains(id));
+    public List<Column> keyColumns() {
+        return keyColumns;
     }
 
     int placeOf(int columnId) {
@@ -59,7 +62,11 @@ public final class ChunkLayout {
         return firstKeyPlace;
     }
 
-    KeyEncoding keys() {
+    Keys keysOf(DecodedColumn[] ofKey) {
+        return keys.keys(Arrays.stream(ofKey).map(DecodedColumn::vector).toList());
+    }
+
+    public KeyEncoding keys() {
         return keys;
     }
 }

@@ -1,12 +1,14 @@
 package io.tidewater.scan.index;
 
 import io.tidewater.base.Environment;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.table.index.IndexRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 
 /** What this node's queries want of indexes. It asks for what recurs, and asks again now and then for as long as it does. */
 public final class IndexDemand {
@@ -18,6 +20,9 @@ public final class IndexDemand {
     /** Four times what a scan of history takes. */
     private static final long PAUSE_NANOS_PER_ROW = 80;
 
+    private static final int MOST_WAITING_SCANS = 8;
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
     private static final class Tally {
         int count;
         boolean fresh;
@@ -28,10 +33,13 @@ public final class IndexDemand {
     private final Environment environment;
     private final Map<IndexRequest, Tally> tallies = new LinkedHashMap<>();
     private long nextScanNanos;
+    private long nextPlannedNanos;
+    private final Semaphore placesToWait = new Semaphore(MOST_WAITING_SCANS);
 
     public IndexDemand(Environment environment) {
         this.environment = environment;
         nextScanNanos = environment.nanoTime();
+        nextPlannedNanos = nextScanNanos;
     }
 
     /** A query would have gained from this. */
@@ -71,6 +79,35 @@ public final class IndexDemand {
         }
         nextScanNanos = now + PAUSE_NANOS_PER_ROW * rows;
         return now;
+    }
+
+    /** Waits for a turn that no other scan has. Returns false at once if so many wait that this one could only time out. */
+    public boolean awaitTurn(long rows, Cancellation cancellation) {
+        if (takeTurn(rows)) {
+            return true;
+        } else if (!placesToWait.tryAcquire()) {
+            return false;
+        }
+        try {
+            cancellation.waitFor(() -> {
+                while (!takeTurn(rows)) {
+                    cancellation.check();
+                    environment.sleep(CHECK_INTERVAL);
+                }
+            });
+        } finally {
+            placesToWait.release();
+        }
+        return true;
+    }
+
+    private synchronized boolean takeTurn(long rows) {
+        long now = environment.nanoTime();
+        boolean free = now - nextPlannedNanos >= 0;
+        if (free) {
+            nextPlannedNanos = now + PAUSE_NANOS_PER_ROW * rows;
+        }
+        return free;
     }
 
     /** The requests to send now. */

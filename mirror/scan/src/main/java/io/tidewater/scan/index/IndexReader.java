@@ -2,7 +2,10 @@ package io.tidewater.scan.index;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Longs;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.column.Selection;
@@ -26,16 +29,16 @@ import io.tidewater.table.state.Labels;
 import io.tidewater.table.vector.LongVector;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds entries in runs of indexes. A run costs a request for its pages, and before that one for its directory unless that is cached. */
 public final class IndexReader {
@@ -57,7 +60,7 @@ public final class IndexReader {
 
     /** A page of one of a run's parts. */
     public record Page(IndexRun run, DataFile part, PageBounds bounds) {
-        private ByteRange range() {
+        ByteRange range() {
             int from = Math.toIntExact(bounds.file().offset() - part.offset());
             return new ByteRange(from, from + bounds.file().length());
         }
@@ -74,16 +77,12 @@ public final class IndexReader {
     /** Directories take at most this share of the memory cache's size. */
     private static final int CACHE_SHARE = 32;
 
-    private static final int BYTES_PER_LISTED_PAGE = 600;
-
     /** A search that reads more pages has them to itself, so they are not kept decoded. */
     private static final int MOST_SHARED_PAGES = 16;
 
-    private static final int PAGES_AHEAD = 64;
-
     private final Storage storage;
     private final Map<Extent, CachedBytes> parts = new ConcurrentHashMap<>();
-    private final Cache<Extent, List<PageBounds>> directories;
+    private final Cache<Extent, Directory> directories;
     private final DecodedPages decoded;
 
     public IndexReader(Storage storage) {
@@ -92,7 +91,7 @@ public final class IndexReader {
         directories = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(room)
-                .weigher((Extent _, List<PageBounds> pages) -> BYTES_PER_LISTED_PAGE * pages.size())
+                .weigher((Extent _, Directory pages) -> pages.retainedBytes())
                 .build();
         decoded = new DecodedPages(storage.memory());
     }
@@ -104,40 +103,59 @@ public final class IndexReader {
                 .toList());
     }
 
-    /** The pages of a child table's runs that may hold the children of these values, under whichever tenants they lie. */
-    public List<Page> pagesOfChildren(List<IndexRun> runs, ValueSet parents) {
-        var sought = new Predicate.Within(Labels.LINK, parents.codes());
-        List<Page> linkPages = pages(
-                runs.stream().map(run -> new Search(run, run.links(), sought)).toList());
-        Map<Long, Set<Long>> labelsByRun = new HashMap<>();
-        read(linkPages, Labels.LINK_COLUMNS, true, (run, links) -> {
-            Selection selection = Selection.all(links.rows());
-            sought.retain(links, selection);
-            long[] labels = ((LongVector) links.column(Labels.LABEL).take(selection.rows())).values();
-            for (int i = 0; i < labels.length; i++) {
-                if (i == 0 || labels[i] != labels[i - 1]) {
-                    labelsByRun.computeIfAbsent(run.id(), _ -> new HashSet<>()).add(labels[i]);
-                }
-            }
-        });
-        List<Search> searches = new ArrayList<>();
-        for (IndexRun run : runs) {
-            Set<Long> labels = labelsByRun.get(run.id());
-            if (labels != null) {
-                searches.add(new Search(run, run.parts(), labelled(labels)));
-            }
-        }
-        return pages(searches);
+    List<Page> pages(IndexRun run, DataFile part, Predicate.Within condition) {
+        return pages(List.of(new Search(run, List.of(part), condition)));
     }
 
-    /** Fetches what a search for one tenant's rows will probably need. */
+    /** The pages of a child table's runs that may hold the children of these values, under whichever tenants they lie. */
+    public List<Page> pagesOfChildren(List<IndexRun> runs, ValueSet values, @Nullable Parents parents) {
+        Map<Long, Predicate.Within> soughtSince = new HashMap<>();
+        Function<IndexRun, Predicate.Within> sought = run -> soughtSince.computeIfAbsent(
+                parents == null ? 0 : run.labelled().position(),
+                since -> new Predicate.Within(
+                        Labels.LINK,
+                        (parents == null || since == 0
+                                        ? values
+                                        : parents.writtenAfter().apply(since))
+                                .codes()));
+        List<Page> linkPages = pages(runs.stream()
+                .map(run -> new Search(run, run.links(), sought.apply(run)))
+                .filter(search -> search.condition.values().listed() > 0)
+                .toList());
+        SetMultimap<Long, Long> labelsByRun = HashMultimap.create();
+        if (parents != null) {
+            runs.forEach(run -> labelsByRun.putAll(run.id(), List.of(Labels.NONE, Labels.code(parents.tenant()))));
+        }
+        new PageStream(this, linkPages, Labels.LINK_COLUMNS, decoded, false).forEach(links -> {
+            IndexRun run = links.page().run;
+            Selection selection = Selection.all(links.rows());
+            sought.apply(run).retain(links, selection);
+            if (!selection.isEmpty()) {
+                labelsByRun.putAll(
+                        run.id(),
+                        Longs.asList(((LongVector) links.column(Labels.LABEL).take(selection.rows())).values()));
+            }
+        });
+        return pages(runs.stream()
+                .filter(run -> labelsByRun.containsKey(run.id()))
+                .map(run -> new Search(run, run.parts(), labelled(labelsByRun.get(run.id()))))
+                .toList());
+    }
+
+    /** Fetches what a search for one tenant's rows will probably need, unless that is much. */
     public void fetchTenant(TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant) {
         Column sorted = index.sortColumn(table);
-        readAhead(pages(
-                runs,
-                index.isChild()
-                        ? labelled(Set.of(Labels.code(tenant)))
-                        : new Predicate.Within(sorted, ValueSet.of(ValueOrder.of(sorted.type()), List.of(tenant)))));
+        Predicate.Within condition = index.isChild()
+                ? labelled(Set.of(Labels.code(tenant)))
+                : new Predicate.Within(sorted, ValueSet.of(ValueOrder.of(sorted.type()), List.of(tenant)));
+        List<Page> pages = pages(runs, condition);
+        if (bytesOf(pages) <= PageStream.SMALL_BYTES) {
+            new PageStream(this, pages, List.of(), null, false).fetchAhead();
+        }
+    }
+
+    public static long bytesOf(List<Page> pages) {
+        return pages.stream().mapToLong(page -> page.bounds.file().length()).sum();
     }
 
     private static Predicate.Within labelled(Set<Long> labels) {
@@ -148,39 +166,34 @@ public final class IndexReader {
                         labels.stream().<Value>map(Value.OfLong::new).toList()));
     }
 
-    /** Hands over the entries of each page in turn, and fetches ahead of that. */
-    public void read(List<Page> pages, List<Column> wanted, BiConsumer<IndexRun, Predicate.Rows> reader) {
-        read(pages, wanted, pages.size() <= MOST_SHARED_PAGES, reader);
+    /** @param passing whether their bytes, if they are many, stay out of the disk cache */
+    public PageStream stream(List<Page> pages, List<Column> wanted, boolean passing) {
+        return new PageStream(
+                this,
+                pages,
+                wanted,
+                pages.size() <= MOST_SHARED_PAGES && fitMemory(pages) ? decoded : null,
+                passing || passesCaches(pages));
     }
 
-    private void read(
-            List<Page> pages, List<Column> wanted, boolean shared, BiConsumer<IndexRun, Predicate.Rows> reader) {
-        for (int i = 0; i < pages.size(); i++) {
-            if (i % (PAGES_AHEAD / 2) == 0 && pages.size() > 1) {
-                List<Page> ahead = new ArrayList<>(pages.subList(i, Math.min(pages.size(), i + PAGES_AHEAD)));
-                ahead.removeIf(page -> shared && isDecoded(page, wanted));
-                readAhead(ahead);
-            }
-            Page page = pages.get(i);
-            var _ = decoding(page.part, () -> {
-                reader.accept(page.run, new PageEntries(page, () -> bytesOf(page), shared ? decoded : null));
-                return page;
-            });
-        }
+    /** Whether they are so many that they would push too much out of the disk cache. */
+    public boolean passesCaches(List<Page> pages) {
+        return bytesOf(pages) > Math.max(PageStream.SMALL_BYTES, storage.disk().capacityBytes() / CACHE_SHARE);
     }
 
-    private boolean isDecoded(Page page, List<Column> wanted) {
-        for (Column column : wanted) {
-            if (decoded.get(page.extent(), column) == null) {
-                return false;
-            }
-        }
-        return true;
+    /** Otherwise a decoded page would be evicted before its next reader came. */
+    private boolean fitMemory(List<Page> pages) {
+        return pages.stream()
+                .allMatch(page -> (long) page.part.length() * page.run.parts().size()
+                        <= storage.memory().capacityBytes() / 8);
     }
 
     /** The part's bytes, which stay cached until it is {@linkplain #sweep swept}. */
     public CachedBytes bytesOf(DataFile part) {
-        return parts.computeIfAbsent(IndexPages.directoryOf(part), _ -> new CachedBytes(storage, part));
+        // Any cold tenant needs directories and links before it can ask for its pages.
+        return parts.computeIfAbsent(
+                IndexPages.directoryOf(part),
+                _ -> CachedBytes.shelteredFrom(part.has(Labels.LINK) ? 0 : part.indexOffset(), storage, part));
     }
 
     /** Frees what belongs to none of the runs. */
@@ -228,13 +241,28 @@ public final class IndexReader {
 
     /** Halves the files, which are in the order of the condition's column, until their bounds decide. */
     private static void addMatching(List<PageBounds> files, Predicate.Within condition, Consumer<PageBounds> matching) {
-        if (files.size() == 1) {
-            if (condition.verdict(files.getFirst()) != Verdict.NONE) {
-                matching.accept(files.getFirst());
+        if (!files.isEmpty()) {
+            PageBounds first = files.getFirst();
+            addMatching(files, first, files.size() == 1 ? first : files.getLast(), condition, matching);
+        }
+    }
+
+    private static void addMatching(
+            List<PageBounds> files,
+            PageBounds first,
+            PageBounds last,
+            Predicate.Within condition,
+            Consumer<PageBounds> matching) {
+        int size = files.size();
+        int half = size / 2;
+        if (size == 1) {
+            if (condition.verdict(first) != Verdict.NONE) {
+                matching.accept(first);
             }
-        } else if (!files.isEmpty() && mayMatch(files.getFirst(), files.getLast(), condition)) {
-            addMatching(files.subList(0, files.size() / 2), condition, matching);
-            addMatching(files.subList(files.size() / 2, files.size()), condition, matching);
+        } else if (mayMatch(first, last, condition)) {
+            addMatching(files.subList(0, half), first, half == 1 ? first : files.get(half - 1), condition, matching);
+            addMatching(
+                    files.subList(half, size), half == size - 1 ? last : files.get(half), last, condition, matching);
         }
     }
 
@@ -250,44 +278,16 @@ public final class IndexReader {
 
     private List<PageBounds> directoryOf(DataFile part) {
         Extent extent = IndexPages.directoryOf(part);
-        List<PageBounds> pages = directories.getIfPresent(extent);
+        Directory pages = directories.getIfPresent(extent);
         if (pages == null) {
-            pages =
-                    decoding(
-                                    part,
-                                    () -> IndexPages.pages(
-                                            part, bytesOf(part).read(part.indexOffset(), part.indexLength())))
-                            .stream()
-                            .map(PageBounds::new)
-                            .toList();
+            pages = decoding(
+                    part, () -> new Directory(part, bytesOf(part).read(part.indexOffset(), part.indexLength())));
             directories.put(extent, pages);
         }
         return pages;
     }
 
-    private byte[] bytesOf(Page page) {
-        return bytesOf(page.part).read(page.range().from(), page.range().length());
-    }
-
-    /** Neighbouring pages take one request. */
-    private void readAhead(List<Page> pages) {
-        for (int first = 0, next = 1; first < pages.size(); first = next++) {
-            Page start = pages.get(first);
-            while (next < pages.size()
-                    && pages.get(next).part.equals(start.part)
-                    && pages.get(next).range().from()
-                                    - pages.get(next - 1).range().to()
-                            <= ByteRange.CHEAP_GAP_BYTES) {
-                next++;
-            }
-            bytesOf(start.part)
-                    .readAhead(
-                            start.range().from(),
-                            pages.get(next - 1).range().to() - start.range().from());
-        }
-    }
-
-    private <T> T decoding(DataFile part, Supplier<T> work) {
+    <T> T decoding(DataFile part, Supplier<T> work) {
         try {
             return work.get();
         } catch (MissingFileException | CorruptDataException e) {

@@ -2,6 +2,7 @@ package io.tidewater.scan.index;
 
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.TableCache;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
@@ -18,14 +19,15 @@ public final class Indexes {
      * Null if there is none.
      */
     public static @Nullable TableIndex best(
-            TableParts parts, int columnId, List<Ancestor> ancestors, ImmutableIntArray columnIds) {
+            TableParts parts, TableCache cache, int columnId, List<Ancestor> ancestors, ImmutableIntArray columnIds) {
         TableState table = parts.version().orElse(null);
         if (table == null || table.indexes().isEmpty()) {
             return null;
         }
-        ToLongFunction<TableIndex> worth = index -> index.liveRows(table)
-                * (index.definition().heldColumnIds().containsAll(columnIds.asList()) ? 2 : 1)
-                * (index.definition().ancestors().equals(ancestors) ? 3 : 2);
+        ToLongFunction<TableIndex> worth =
+                index -> cache.coverage(parts, index, Long.MAX_VALUE).coveredRows()
+                        * (index.definition().heldColumnIds().containsAll(columnIds.asList()) ? 2 : 1)
+                        * (index.definition().ancestors().equals(ancestors) ? 3 : 2);
         TableIndex best = null;
         for (TableIndex index : table.indexes().values()) {
             if (index.definition().columnId() == columnId

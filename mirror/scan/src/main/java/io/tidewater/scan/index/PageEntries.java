@@ -7,6 +7,7 @@ import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
@@ -18,17 +19,27 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a page for one reader. It reads the page only for a column that is not decoded yet. */
-final class PageEntries implements Predicate.Rows {
+public final class PageEntries implements Predicate.Rows {
     private final IndexReader.Page page;
+    private final Supplier<byte[]> bytes;
     private final Supplier<ParquetReader> file;
     private final @Nullable DecodedPages shared;
     private final Map<Integer, DecodedColumn> own = new HashMap<>();
 
     /** @param shared absent if no other reader is likely to need the page */
-    PageEntries(IndexReader.Page page, Supplier<byte[]> bytes, @Nullable DecodedPages shared) {
+    PageEntries(IndexReader.Page page, Supplier<byte[]> source, @Nullable DecodedPages shared) {
         this.page = page;
         this.shared = shared;
+        bytes = Suppliers.memoize(source::get);
         file = Suppliers.memoize(() -> ParquetReader.open(page.bounds().file(), ByteSource.of(bytes.get(), 0)));
+    }
+
+    public IndexReader.Page page() {
+        return page;
+    }
+
+    public EncodedFile encoded() {
+        return new EncodedFile(bytes.get(), page.bounds().file());
     }
 
     @Override
@@ -51,7 +62,10 @@ final class PageEntries implements Predicate.Rows {
 
     @Override
     public void retain(Column column, ValueSet values, Selection selection) {
-        column(column).retain(values, selection);
+        // Packed, a sorted column is tested once for each of its values.
+        DecodedColumn tested = column(column);
+        boolean packs = shared == null && values.listed() > 1 && column.type().isLong();
+        (packs ? DecodedColumn.of(tested.vector(), ValueOrder.of(column.type())) : tested).retain(values, selection);
     }
 
     @Override

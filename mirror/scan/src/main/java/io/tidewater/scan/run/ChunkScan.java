@@ -1,19 +1,22 @@
 package io.tidewater.scan.run;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.scan.Batch;
-import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.column.Verdict;
+import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.split.Predicate;
+import io.tidewater.scan.split.Statistics;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.ColumnVector;
@@ -27,7 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A scan of rows that lie in memory. They are found when it is made, so it knows their number. */
+/** A scan of rows that this node holds. They are found when it is made, so it knows their number. */
 public final class ChunkScan implements TableScan {
     /** @param selection absent if it is all of the chunk's live rows */
     private record Share(Chunk chunk, @Nullable Selection selection, int rows) {
@@ -44,29 +47,32 @@ public final class ChunkScan implements TableScan {
      * Where its chunks are from.
      *
      * @param tenants the values that they were found by, or their parents were, if they are slices
+     * @param tenant a value that all of its rows have, if one is known
      * @param counts its table's, as of a scan that has read nothing
      */
-    public record Source(List<Value> tenants, Supplier<ScanCounts> counts) {}
+    public record Source(List<Value> tenants, @Nullable Tenant tenant, Supplier<ScanCounts> counts) {}
+
+    public record Tenant(Column column, Value value) {}
+
+    private static final int CHUNKS_PER_THREAD = 16;
+    private static final int MOST_DECODING_THREADS = 4;
 
     private final List<Share> shares;
     private final List<Column> output;
     private final Source source;
-    private final Cancellation cancellation;
+    private final Reading reading;
     private final long rowsHeld;
     private final long rowsRead;
     private final long rows;
+    /** The output columns of each share. */
+    private final Supplier<DecodedColumn[][]> outputs = Suppliers.memoize(this::readOutputs);
 
     private ChunkScan(
-            List<Share> shares,
-            List<Column> output,
-            Source source,
-            Cancellation cancellation,
-            long rowsHeld,
-            long rowsRead) {
+            List<Share> shares, List<Column> output, Source source, Reading reading, long rowsHeld, long rowsRead) {
         this.shares = shares;
         this.output = output;
         this.source = source;
-        this.cancellation = cancellation;
+        this.reading = reading;
         this.rowsHeld = rowsHeld;
         this.rowsRead = rowsRead;
         long count = 0;
@@ -77,10 +83,11 @@ public final class ChunkScan implements TableScan {
     }
 
     public static ChunkScan of(
-            List<Chunk> chunks, Predicate filter, List<Column> output, Source source, Cancellation cancellation) {
+            List<Chunk> chunks, Predicate filter, List<Column> output, Source source, Reading reading) {
         List<Share> shares = new ArrayList<>(chunks.size());
         long held = 0;
         long read = 0;
+        decodeAhead(chunks, filter, reading);
         for (Chunk chunk : chunks) {
             held += chunk.liveRows();
             Verdict verdict = filter.verdict(chunk);
@@ -89,7 +96,53 @@ public final class ChunkScan implements TableScan {
                 addPassing(new Share(chunk, null, chunk.liveRows()), filter, verdict, shares);
             }
         }
-        return new ChunkScan(shares, output, source, cancellation, held, read);
+        return new ChunkScan(shares, output, source, reading, held, read);
+    }
+
+    private static void decodeAhead(List<Chunk> chunks, Predicate filter, Reading reading) {
+        if (chunks.size() >= 2 * CHUNKS_PER_THREAD) {
+            decodeAhead(
+                    chunks.stream()
+                            .filter(chunk -> filter.verdict(chunk) == Verdict.SOME)
+                            .toList(),
+                    filter.conditions()
+                            .map(Predicate.OnColumn::column)
+                            .distinct()
+                            .toList(),
+                    reading);
+        }
+    }
+
+    /** Shares the work among threads, if there is enough of it. */
+    private static void decodeAhead(List<Chunk> chunks, List<Column> columns, Reading reading) {
+        if (chunks.size() < 2 * CHUNKS_PER_THREAD) {
+            return;
+        }
+        List<Chunk> stored = chunks.stream()
+                .filter(chunk -> !columns.stream().allMatch(chunk::isDecoded))
+                .toList();
+        if (stored.size() >= 2 * CHUNKS_PER_THREAD) {
+            int each = Math.max(CHUNKS_PER_THREAD, Math.ceilDiv(stored.size(), MOST_DECODING_THREADS));
+            reading.storage().environment().inParallel(Lists.partition(stored, each), some -> {
+                for (Chunk chunk : some) {
+                    reading.check();
+                    chunk.read(columns);
+                }
+                return some;
+            });
+        }
+    }
+
+    /** Decodes the output columns now, so that nothing can take them away later. */
+    public void holdOutputs() {
+        var _ = outputs.get();
+    }
+
+    private DecodedColumn[][] readOutputs() {
+        decodeAhead(Lists.transform(shares, Share::chunk), output, reading);
+        var columns = new DecodedColumn[shares.size()][];
+        Arrays.setAll(columns, i -> shares.get(i).chunk.read(output));
+        return columns;
     }
 
     private static void addPassing(Share share, Predicate filter, Verdict verdict, List<Share> shares) {
@@ -107,10 +160,11 @@ public final class ChunkScan implements TableScan {
 
     ChunkScan narrowed(Predicate term) {
         List<Share> passing = new ArrayList<>(shares.size());
+        decodeAhead(Lists.transform(shares, Share::chunk), term, reading);
         for (Share share : shares) {
             addPassing(share, term, term.verdict(share.chunk), passing);
         }
-        return new ChunkScan(passing, output, source, cancellation, rowsHeld, rowsRead);
+        return new ChunkScan(passing, output, source, reading, rowsHeld, rowsRead);
     }
 
     /** Whether it yields most rows of the other's tenants, so that its values would hardly narrow the other. */
@@ -119,21 +173,13 @@ public final class ChunkScan implements TableScan {
     }
 
     /** The first N rows, and all that tie with the last of them. */
-    ChunkScan best(TopN topN, Column column) {
-        if (rows <= topN.limit()) {
+    public ChunkScan best(TopN topN, Column column) {
+        if (rows <= topN.limit() || topN.limit() <= 0 || topN.limit() > BestRows.MAX_LIMIT) {
             return this;
         }
         var bound = new TopBound(topN, column);
         List<Share> ordered = new ArrayList<>(topN.descending() ? shares.reversed() : shares);
-        if (ValueOrder.of(column.type()) == ValueOrder.INTEGERS) {
-            // The newest chunks are too small to have bounds.
-            ordered.sort(Comparator.comparingLong(share -> {
-                ColumnStats stats = share.chunk.stats(column);
-                return stats.min() instanceof Value.OfLong(long min) && stats.max() instanceof Value.OfLong(long max)
-                        ? (topN.descending() ? ~max : min)
-                        : Long.MIN_VALUE;
-            }));
-        }
+        ordered.sort(Comparator.comparingLong(share -> rankOf(share.chunk, topN, column)));
         List<Share> offered = new ArrayList<>();
         return Work.ifAffordable(() -> Work.briefly(() -> {
                     for (Share share : ordered) {
@@ -145,17 +191,47 @@ public final class ChunkScan implements TableScan {
                                     offered.getLast().selected());
                         }
                     }
-                    return new ChunkScan(offered, output, source, cancellation, rowsHeld, rowsRead)
-                            .narrowed(bound.filter());
+                    return new ChunkScan(offered, output, source, reading, rowsHeld, rowsRead).narrowed(bound.filter());
                 }))
                 .orElse(this);
     }
 
+    /** Lower for rows that are more likely among the first N. Those without bounds come first, since the newest chunks are too small to have any. */
+    static long rankOf(Statistics rows, TopN topN, Column column) {
+        ColumnStats stats =
+                ValueOrder.of(column.type()) == ValueOrder.INTEGERS ? rows.stats(column) : Statistics.UNBOUNDED;
+        return stats.min() instanceof Value.OfLong(long min) && stats.max() instanceof Value.OfLong(long max)
+                ? (topN.descending() ? ~max : min)
+                : Long.MIN_VALUE;
+    }
+
+    /** Null unless its rows are one tenant's, and the column is their key. */
+    @Nullable
+    Parents asParents(TableSchema table, Column column) {
+        Tenant tenant = source.tenant;
+        return tenant == null
+                ? null
+                : Parents.of(table, column, tenant.column, tenant.value, position -> {
+                    List<ColumnVector> newer = new ArrayList<>();
+                    for (Share share : shares) {
+                        Selection selection = share.chunk.writtenAfter(position);
+                        selection.retain(share.copyOfSelection());
+                        if (!selection.isEmpty()) {
+                            newer.add(share.chunk.column(column).take(selection.rows()));
+                        }
+                    }
+                    return newer;
+                });
+    }
+
     @Override
     public Optional<ValueSet> values(Column column) {
-        return TableScan.valuesOf(
-                column,
-                Lists.transform(shares, share -> share.chunk.column(column).take(share.selected())));
+        return TableScan.valuesOf(column, vectors(column));
+    }
+
+    /** The column's value in each of its rows. They are made as they are asked for. */
+    public List<ColumnVector> vectors(Column column) {
+        return Lists.transform(shares, share -> share.chunk.column(column).take(share.selected()));
     }
 
     /** The different values of a column, without null. For a scan of few rows. */
@@ -228,7 +304,7 @@ public final class ChunkScan implements TableScan {
                 if (index >= shares.size()) {
                     return null;
                 }
-                cancellation.check();
+                reading.check();
                 Share share = shares.get(index);
                 if (share.rows <= maxRows && (output.isEmpty() || share.rows == share.chunk.rows())) {
                     return batch(share.rows, null);
@@ -242,10 +318,9 @@ public final class ChunkScan implements TableScan {
         }
 
         private Batch batch(int size, int @Nullable [] picked) {
-            Chunk chunk = shares.get(index).chunk;
             var vectors = new ColumnVector[output.size()];
             for (int i = 0; i < vectors.length; i++) {
-                DecodedColumn column = chunk.column(output.get(i));
+                DecodedColumn column = outputs.get()[index][i];
                 vectors[i] = picked == null ? column.vector() : column.take(picked);
             }
             return new Batch(size, Arrays.asList(vectors));

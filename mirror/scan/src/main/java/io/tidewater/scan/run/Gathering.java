@@ -2,6 +2,7 @@ package io.tidewater.scan.run;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
 import io.tidewater.base.Work;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
@@ -9,10 +10,12 @@ import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.chunk.ChunkWriter;
-import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.index.IndexReader;
+import io.tidewater.scan.index.PageEntries;
+import io.tidewater.scan.index.PageStream;
+import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
@@ -23,29 +26,47 @@ import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableCache;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
-import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.filter.TopN;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.IndexDefinition;
-import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
-import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Gathers into chunks the live rows that pass a condition on one column: from the runs of its index, and from all other files. */
 public final class Gathering {
-    /** What a gathering may take before it gives up. */
-    public record Limit(long rows, long bytes) {}
+    /**
+     * What a gathering may take before it gives up.
+     *
+     * @param bytes of the heap
+     * @param storedBytes of the disk cache, for chunks that are to be {@linkplain Chunk#noteKept kept}
+     */
+    public record Limit(long rows, long bytes, long storedBytes) {}
+
+    /**
+     * The rows that are sought.
+     *
+     * @param index on the condition's column; a child table's only if the condition lists its values
+     * @param parents whose keys those are, if that is known. It spares most searches of links.
+     * @param filter implies the condition
+     */
+    public record Sought(
+            @Nullable TableIndex index,
+            Predicate.Within condition,
+            @Nullable Parents parents,
+            Predicate filter,
+            ChunkLayout layout) {}
 
     private static final class OverLimit extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -55,43 +76,38 @@ public final class Gathering {
         }
     }
 
+    /** The least that a decoded value takes, on average. */
+    private static final int BYTES_PER_VALUE = 2;
+
+    private static final int ENTRIES_PER_THREAD = 1 << 17;
+    private static final int MOST_THREADS = 4;
+    private static final int FIRST_PAGES_OF_TOP = 8;
+
     private final TableParts parts;
     private final TableCaches caches;
     private final Reading reading;
-    private final @Nullable TableIndex index;
-    private final Predicate.Within condition;
-    private final Predicate filter;
-    private final ChunkWriter writer;
+    private final Sought sought;
+    private final long position;
     private final Coverage coverage;
     private final TableView view;
     private final Split rest;
-    private boolean damaged;
+    private final boolean rewritten;
+    private @Nullable RunEntries entries;
+    private volatile boolean damaged;
 
     /**
-     * @param index on the condition's column; a child table's only if the condition lists its values
-     * @param filter implies the condition
      * @param position files that hold only later changes are left out. The rows of keys that have changed since then may so be
      *     outdated or missing, and the caller must replace them.
      */
-    public Gathering(
-            TableParts parts,
-            TableCaches caches,
-            Reading reading,
-            @Nullable TableIndex index,
-            Predicate.Within condition,
-            Predicate filter,
-            ChunkLayout layout,
-            long position) {
+    public Gathering(TableParts parts, TableCaches caches, Reading reading, Sought sought, long position) {
         this.parts = parts;
         this.caches = caches;
         this.reading = reading;
-        this.index = index;
-        this.condition = condition;
-        this.filter = filter;
-        writer = new ChunkWriter(layout);
+        this.sought = sought;
+        this.position = position;
         TableAt table = parts.table();
         TableCache cache = caches.of(table.schema().id());
-        coverage = cache.coverage(parts, index, position);
+        coverage = cache.coverage(parts, sought.index, position);
         List<Part.Pending> pending = new ArrayList<>();
         boolean rewrites = false;
         long lastBatch = Long.MAX_VALUE;
@@ -107,14 +123,22 @@ public final class Gathering {
                 rewrites |= step.segment().kind() == Segment.Kind.REWRITES;
             }
         }
+        rewritten = rewrites;
         view = rewrites ? caches.view(table) : cache.viewOfKeys(table, List.of());
         rest = SplitPlanner.plan(
-                new TableParts(table, coverage.uncovered(), pending, Optional.empty()), layout.columns(), filter);
+                new TableParts(table, coverage.uncovered(), pending, Optional.empty()),
+                sought.layout.columns(),
+                sought.filter);
     }
 
     /** What no run covers, and its statistics cannot rule out. */
     public Split rest() {
         return rest;
+    }
+
+    /** Whether that is large only because the index has yet to cover it. */
+    public boolean awaitsIndex() {
+        return AwaitedIndexes.replace(rest, parts);
     }
 
     public boolean foundIndexDamaged() {
@@ -125,11 +149,16 @@ public final class Gathering {
         return coverage.coveredRows();
     }
 
+    Sought sought() {
+        return sought;
+    }
+
     boolean isCovering() {
-        return index != null
-                && index.definition()
+        return sought.index != null
+                && sought.index
+                        .definition()
                         .heldColumnIds()
-                        .containsAll(writer.layout().ids().asList());
+                        .containsAll(sought.layout.ids().asList());
     }
 
     /** What {@code EXPLAIN} says of it, if it reads an index. */
@@ -137,140 +166,208 @@ public final class Gathering {
         return coverage.runs().isEmpty()
                 ? Optional.empty()
                 : Optional.of((isCovering() ? "covering index on " : "index on ")
-                        + condition.column().name() + ", in " + coverage.runs().size() + " runs, for "
+                        + sought.condition.column().name() + ", in "
+                        + coverage.runs().size() + " runs, for "
                         + coverage.covered().size() + " files");
     }
 
-    /** For one call. Null if the rows are too many, or if the index is damaged, whose repair it then asks for. */
-    public @Nullable List<Chunk> read(Limit limit) {
-        try {
+    /**
+     * Null if the rows are too many, or if the index is damaged, whose repair it then asks for.
+     *
+     * @param dated see {@link ChunkWriter#ChunkWriter}
+     */
+    public @Nullable List<Chunk> read(Limit limit, boolean dated) {
+        return unlessStopped(() -> {
+            var taken = new Taken(limit);
+            List<Chunk> chunks = new ArrayList<>();
             List<Split.Slice> slices = new ArrayList<>(rest.slices());
-            if (index != null && !coverage.runs().isEmpty()) {
-                readRuns(index.definition(), limit, slices);
+            if (!coverage.runs().isEmpty() && !entries().pages().isEmpty()) {
+                if (!mayHaveAtMost(limit.rows)) {
+                    throw new OverLimit();
+                }
+                if (isCovering()) {
+                    chunks.addAll(readEntries(entries(), taken, dated));
+                } else {
+                    slices.addAll(groupsOf(entries(), new Taken(limit)));
+                }
+            }
+            chunks.addAll(readFiles(rest.with(slices), taken, dated));
+            return chunks;
+        });
+    }
+
+    /** The same for at least the first N rows of a covering index, and those that tie. It reads the most promising pages first. */
+    @Nullable
+    List<Chunk> readBest(TopN topN, Limit limit) {
+        return unlessStopped(() -> {
+            var taken = new Taken(limit);
+            var writer = new ChunkWriter(sought.layout, true);
+            Column column = parts.table().column(topN.columnId());
+            var bound = new TopBound(topN, column);
+            List<IndexReader.Page> left = entries().pages().stream()
+                    .sorted(Comparator.comparingLong(page -> ChunkScan.rankOf(page.bounds(), topN, column)))
+                    .toList();
+            for (int count = FIRST_PAGES_OF_TOP; !left.isEmpty(); count = IntMath.saturatedMultiply(count, 16)) {
+                int end = Math.min(count, left.size());
+                RunEntries some = entries().narrowed(bound.filter(), left.subList(0, end));
+                Function<PageEntries, LiveEntries> selector = some.selector();
+                caches.indexReader().stream(some.pages(), sought.layout.columns(), false)
+                        .forEach(page -> {
+                            reading.check();
+                            LiveEntries live = selector.apply(page);
+                            if (live.selected().length > 0) {
+                                bound.offer(page.column(column), live.selected());
+                                live.retain(bound.within(page.column(column), live.selected()));
+                                taken.add(writer, () -> writer.add(page, live.selected(), live::writtenBy));
+                            }
+                        });
+                left = entries()
+                        .narrowed(bound.filter(), left.subList(end, left.size()))
+                        .pages();
             }
             List<Chunk> chunks = writer.take();
-            chunks.replaceAll(chunk -> chunk.without(view.rewritesOf(chunk::keys)));
-            if (!slices.isEmpty()) {
-                readFiles(rest.with(slices), limit);
-                chunks.addAll(writer.take());
-            }
+            chunks.addAll(readFiles(rest.narrowed(bound.filter()), taken, true));
             return chunks;
+        });
+    }
+
+    /** What is in its runs. It may read their directories and links, and throw {@link IndexReader.Damaged}. */
+    RunEntries entries() {
+        if (entries == null) {
+            IndexReader reader = caches.indexReader();
+            IndexDefinition index = requireNonNull(sought.index).definition();
+            List<IndexReader.Page> pages = index.isChild()
+                    ? reader.pagesOfChildren(
+                            coverage.runs(),
+                            sought.condition.values(),
+                            sought.parents != null && index.ancestors().equals(List.of(sought.parents.table()))
+                                    ? sought.parents
+                                    : null)
+                    : reader.pages(coverage.runs(), sought.condition);
+            entries = new RunEntries(index, caches, view, rewritten, coverage, sought.filter, pages);
+        }
+        return entries;
+    }
+
+    Gathering narrowed(Predicate term) {
+        var narrower = new Sought(
+                sought.index,
+                sought.condition,
+                sought.parents,
+                Predicate.All.of(Stream.of(sought.filter, term)),
+                sought.layout);
+        var narrowed = new Gathering(parts, caches, reading, narrower, position);
+        narrowed.entries = entries().narrowed(term, entries().pages());
+        return narrowed;
+    }
+
+    SplitScan scanOfRest(List<Column> output) {
+        var scan = new SplitScan(
+                new Split(rest.table(), rest.filter(), output, rest.slices()), view, reading, ScanCounts.NONE);
+        AwaitedIndexes.delay(scan, parts, caches);
+        return scan;
+    }
+
+    <T> @Nullable T unlessStopped(Supplier<T> work) {
+        try {
+            return work.get();
         } catch (OverLimit _) {
             return null;
         } catch (IndexReader.Damaged e) {
-            damaged = true;
-            caches.indexDemand()
-                    .insist(IndexRequest.repair(
-                            parts.table().schema().id(), condition.column().id(), e.object()));
+            noteDamage(e);
             return null;
         }
     }
 
-    /** An index that lacks some of the columns adds the row groups of its entries to the slices instead. */
-    private void readRuns(IndexDefinition definition, Limit limit, List<Split.Slice> slices) {
-        IndexReader reader = caches.indexReader();
-        List<IndexReader.Page> pages = new ArrayList<>(
-                definition.isChild()
-                        ? reader.pagesOfChildren(coverage.runs(), condition.values())
-                        : reader.pages(coverage.runs(), condition));
-        pages.removeIf(page -> filter.verdict(page.bounds()) == Verdict.NONE);
-        if (pages.isEmpty()) {
-            return;
-        }
-        requireFew(pages, limit);
-        boolean covering = isCovering();
-        Map<Long, RoaringBitmap> pointers = new TreeMap<>();
-        long[] found = {0};
-        reader.read(pages, covering ? writer.layout().columns() : List.of(condition.column()), (run, entries) -> {
-            reading.check();
-            int[] rows = liveEntries(run, entries, covering ? filter : condition);
-            found[0] += rows.length;
-            if (covering) {
-                writer.add(entries, rows, parts.table().batch());
-            } else if (rows.length > 0) {
-                addPointers(run, entries, rows, pointers);
-            }
-            if (found[0] > limit.rows || writer.bytes() > limit.bytes) {
-                throw new OverLimit();
-            }
-        });
-        pointers.keySet()
-                .forEach(id ->
-                        view.readIndexAhead(requireNonNull(coverage.covered().get(id))));
-        pointers.forEach((id, rows) ->
-                slices.addAll(groupsOf(requireNonNull(coverage.covered().get(id)), rows)));
+    void noteDamage(IndexReader.Damaged damage) {
+        damaged = true;
+        caches.indexDemand()
+                .insist(IndexRequest.repair(
+                        parts.table().schema().id(), sought.condition.column().id(), damage.object()));
     }
 
-    private void requireFew(List<IndexReader.Page> pages, Limit limit) {
+    private List<Chunk> readEntries(RunEntries all, Taken taken, boolean dated) {
+        List<Column> columns = sought.layout.columns();
+        List<IndexReader.Page> own =
+                all.pages().stream().filter(all::isOfOneTenant).toList();
+        boolean adopts = !own.isEmpty() && IndexReader.bytesOf(own) <= taken.limit.storedBytes;
+        if (!adopts && RunEntries.entriesOf(own) * columns.size() * BYTES_PER_VALUE > taken.limit.bytes) {
+            throw new OverLimit();
+        }
+        PageStream stream = caches.indexReader().stream(all.pages(), columns, adopts);
+        Supplier<List<Chunk>> share = () -> {
+            var writer = new ChunkWriter(sought.layout, dated);
+            Function<PageEntries, LiveEntries> selector = all.selector();
+            stream.forEach(page -> {
+                reading.check();
+                LiveEntries live = selector.apply(page);
+                int count = live.selected().length;
+                taken.add(writer, () -> {
+                    if (adopts
+                            && all.isOfOneTenant(page.page())
+                            && count >= Chunk.SETTLED_ROWS
+                            && 2 * count > page.rows()) {
+                        writer.adopt(page, page.encoded(), live.selected(), live::writtenBy, caches.chunkStore());
+                    } else {
+                        writer.add(page, live.selected(), live::writtenBy);
+                    }
+                });
+            });
+            return writer.take();
+        };
+        int threads = Math.clamp(all.entries() / ENTRIES_PER_THREAD, 1, MOST_THREADS);
+        if (threads == 1) {
+            return share.get();
+        }
+        // Each thread's charges end with it, so they are made again here.
+        List<Chunk> chunks = reading
+                .storage()
+                .environment()
+                .inParallel(
+                        Collections.nCopies(threads, share),
+                        work -> Work.run(reading::check, () -> Work.ifAffordable(() -> reading.run(work)))
+                                .orElseThrow(OverLimit::new))
+                .stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparing(chunk -> chunk.storedBytes() == 0))
+                .toList();
+        chunks.forEach(chunk -> Work.charge(chunk.retainedBytes()));
+        return chunks;
+    }
+
+    /** For an index that lacks some of the columns. */
+    private List<Split.Slice> groupsOf(RunEntries all, Taken taken) {
+        var rows = new RowsByFile();
+        Function<PageEntries, LiveEntries> selector = all.selector(sought.condition);
+        caches.indexReader().stream(all.pages(), List.of(sought.condition.column()), false)
+                .forEach(page -> {
+                    reading.check();
+                    LiveEntries live = selector.apply(page);
+                    Work.charge((long) Long.BYTES * live.selected().length);
+                    rows.add(live);
+                    taken.add(live.selected().length, 0);
+                });
+        List<RowsByFile.OfFile> files = rows.files();
+        files.forEach(some -> view.readIndexAhead(some.file()));
+        return files.stream()
+                .flatMap(some -> groupsOf(some.file(), some.rows()).stream())
+                .toList();
+    }
+
+    /** By what the directories of its runs say. */
+    boolean mayHaveAtMost(long rows) {
+        List<IndexReader.Page> pages = entries().pages();
         long certain = 0;
-        long all = 0;
         int largest = 0;
         for (IndexReader.Page page : pages) {
-            certain +=
-                    filter.verdict(page.bounds()) == Verdict.ALL ? page.bounds().rows() : 0;
-            all += page.bounds().rows();
+            certain += sought.filter.verdict(page.bounds()) == Verdict.ALL
+                    ? page.bounds().rows()
+                    : 0;
             largest = Math.max(largest, page.bounds().rows());
         }
         // The pages at both ends of a run's matches may hold any number of other values.
-        if (certain > limit.rows || all > 2L * coverage.runs().size() * largest + 4 * limit.rows) {
-            throw new OverLimit();
-        }
-    }
-
-    /** Without the entries of other files, and of rows that the version has deleted. */
-    private int[] liveEntries(IndexRun run, Predicate.Rows entries, Predicate test) {
-        Verdict verdict = test.verdict(entries);
-        Selection selection = verdict == Verdict.NONE ? Selection.none(entries.rows()) : Selection.all(entries.rows());
-        if (verdict == Verdict.SOME) {
-            test.retain(entries, selection);
-        }
-        int[] passing = selection.rows();
-        if (passing.length == 0) {
-            return passing;
-        }
-        long[] places = numbers(entries, IndexPages.FILE, passing);
-        long[] rows = numbers(entries, IndexPages.ROW, passing);
-        var files = new Part.@Nullable Target[run.fileIds().size()];
-        for (long place : places) {
-            Part.Target file = files[(int) place] != null
-                    ? null
-                    : coverage.covered().get(run.fileIds().get((int) place));
-            if (file != null) {
-                view.readDeletesAhead(file);
-                files[(int) place] = file;
-            }
-        }
-        var stored = new @Nullable Mask[files.length];
-        int count = 0;
-        for (int i = 0; i < passing.length; i++) {
-            int place = (int) places[i];
-            Part.Target file = files[place];
-            if (file != null) {
-                Mask deleted = stored[place];
-                if (deleted == null) {
-                    deleted = view.storedDeletes(file);
-                    stored[place] = deleted;
-                }
-                if (!deleted.hides((int) rows[i]) && !file.deletes().recent().hides((int) rows[i])) {
-                    passing[count++] = passing[i];
-                }
-            }
-        }
-        return Arrays.copyOf(passing, count);
-    }
-
-    private static void addPointers(IndexRun run, Predicate.Rows entries, int[] live, Map<Long, RoaringBitmap> byFile) {
-        Work.charge((long) Integer.BYTES * live.length);
-        long[] places = numbers(entries, IndexPages.FILE, live);
-        long[] rows = numbers(entries, IndexPages.ROW, live);
-        for (int i = 0; i < live.length; i++) {
-            byFile.computeIfAbsent(run.fileIds().get((int) places[i]), _ -> new RoaringBitmap())
-                    .add((int) rows[i]);
-        }
-    }
-
-    private static long[] numbers(Predicate.Rows entries, Column column, int[] taken) {
-        return ((LongVector) entries.column(column).take(taken)).values();
+        return certain <= rows
+                && RunEntries.entriesOf(pages) <= 2L * coverage.runs().size() * largest + 4 * rows;
     }
 
     private List<Split.Slice> groupsOf(Part.Target file, RoaringBitmap rows) {
@@ -287,13 +384,46 @@ public final class Gathering {
         return slices;
     }
 
-    private void readFiles(Split split, Limit limit) {
-        var scan = new SplitScan(split, view, reading, ScanCounts.NONE);
-        IndexChoice.takeTurnIfIndexIsAwaited(scan, parts, caches);
-        Scan.Cursor cursor = scan.open().cursor();
-        for (Batch batch; (batch = cursor.next()) != null; ) {
-            writer.add(new RowBlock(batch.columns()), parts.table().batch());
-            if (writer.rows() > limit.rows || writer.bytes() > limit.bytes) {
+    private List<Chunk> readFiles(Split split, Taken taken, boolean dated) {
+        if (split.slices().isEmpty()) {
+            return List.of();
+        }
+        AwaitedIndexes.awaitTurn(split, parts, caches, reading);
+        var writer = new ChunkWriter(sought.layout, dated);
+        long written = split.slices().stream()
+                .mapToLong(slice -> slice.part().recency())
+                .max()
+                .orElseThrow();
+        Scan.Cursor cursor =
+                new SplitScan(split, view, reading, ScanCounts.NONE).open().cursor();
+        for (Batch next; (next = cursor.next()) != null; ) {
+            var block = new RowBlock(next.columns());
+            taken.add(writer, () -> writer.add(block, _ -> written));
+        }
+        return writer.take();
+    }
+
+    /** What all its threads have gathered. */
+    private static final class Taken {
+        private final Limit limit;
+        private long rows;
+        private long bytes;
+
+        Taken(Limit limit) {
+            this.limit = limit;
+        }
+
+        void add(ChunkWriter writer, Runnable write) {
+            long rowsBefore = writer.rows();
+            long bytesBefore = writer.bytes();
+            write.run();
+            add(writer.rows() - rowsBefore, writer.bytes() - bytesBefore);
+        }
+
+        synchronized void add(long moreRows, long moreBytes) {
+            rows += moreRows;
+            bytes += moreBytes;
+            if (rows > limit.rows || bytes > limit.bytes) {
                 throw new OverLimit();
             }
         }

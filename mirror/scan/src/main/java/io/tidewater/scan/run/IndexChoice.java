@@ -2,16 +2,17 @@ package io.tidewater.scan.run;
 
 import io.tidewater.base.Work;
 import io.tidewater.scan.ScanCounts;
-import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.Indexes;
+import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.split.Estimates;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.TableParts;
-import io.tidewater.scan.view.TableCaches;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
@@ -19,8 +20,11 @@ import io.tidewater.table.state.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a split is read through an index, and notes the indexes that it would gain from. */
 final class IndexChoice {
@@ -28,52 +32,30 @@ final class IndexChoice {
     private static final long FEW_ENTRIES = 4096;
     /** An entry that names a row group costs about as much as scanning this many rows. */
     private static final int ROWS_PER_POINTER = 32;
-    /** And one that holds the row as much as this many. */
+    /** And one that holds the row as much as this many, if the caches hold those. Otherwise it is two. */
     private static final int ROWS_PER_ENTRY = 8;
-    /** A covering index yields up to one row for so many bytes of the memory cache. */
-    private static final int CACHE_BYTES_PER_ENTRY = 512;
+
     /** A scan of fewer rows costs less than one request to the store. */
     private static final long WORTH_AN_INDEX = 1_000_000;
 
     /** A scan that time or a top-N keeps within this many rows reads recent files, which the caches hold. */
-    private static final long RECENT_WINDOW = 64_000_000;
+    static final long RECENT_WINDOW = 64_000_000;
 
     private static final int MOST_LISTED = 64;
     private static final Set<Kind> TIMES = Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
     private IndexChoice() {}
 
-    static void takeTurnIfIndexIsAwaited(SplitScan scan, TableParts parts, TableCaches caches) {
-        if (parts.version()
-                .filter(version -> awaitsIndex(scan.split(), version))
-                .isPresent()) {
-            scan.startAt(caches.indexDemand().turnOfScan(scan.split().rows()));
-        }
-    }
-
-    /** Whether the split is large only because an index for its search has yet to cover its files. */
-    private static boolean awaitsIndex(Split split, TableState table) {
-        return split.rows() > RECENT_WINDOW
-                && Estimates.keysAskedFor(split) == Integer.MAX_VALUE
-                && split.filter() instanceof Predicate.All(List<Predicate> terms)
-                && table.indexes().values().stream()
-                                .filter(index -> terms.stream()
-                                        .anyMatch(term -> term instanceof Predicate.Within within
-                                                && within.column().id()
-                                                        == index.definition().columnId()
-                                                && isSearch(within)))
-                                .mapToLong(index -> table.liveRows() - index.liveRows(table))
-                                .min()
-                                .orElse(0)
-                        > RECENT_WINDOW;
-    }
-
-    private static boolean isSearch(Predicate.Within condition) {
+    static boolean isSearch(Predicate.Within condition) {
         return condition.values().listed() > 0 && condition.values().listed() <= MOST_LISTED;
     }
 
-    /** The split's rows, if an index finds them for less than a scan would. Its slices are whole, and are all that may match. */
-    static Optional<ChunkScan> read(Split split, TableReference reference) {
+    /** The split's rows, if an index finds them for less than a scan would. Its slices are whole, and are all that may match.
+     *
+     * @param parents for a condition, whose keys it lists, if that is known
+     */
+    static Optional<TableScan> read(
+            Split split, TableReference reference, Function<Predicate.Within, @Nullable Parents> parents) {
         TableParts parts = reference.parts();
         TableState table = parts.version().orElse(null);
         long rows = split.rows();
@@ -100,17 +82,21 @@ final class IndexChoice {
         var layout = new ChunkLayout(split.table().schema(), reference.needed()::contains);
         List<Lookup> lookups = new ArrayList<>();
         for (Predicate.Within condition : conditions) {
-            TableIndex index = Indexes.best(parts, condition.column().id(), List.of(), layout.ids());
+            Parents above = parents.apply(condition);
+            TableIndex index = Indexes.best(
+                    parts,
+                    reference.caches().of(table.id()),
+                    condition.column().id(),
+                    above == null ? List.of() : List.of(above.table()),
+                    layout.ids());
             if (index != null
+                    && !hasBetterIndex(reference, table, condition)
                     && (index.definition().isChild() ? condition.values().listed() >= 0 : keys == Integer.MAX_VALUE)) {
                 var gathering = new Gathering(
                         parts,
                         reference.caches(),
                         reference.reading(),
-                        index,
-                        condition,
-                        split.filter(),
-                        layout,
+                        new Gathering.Sought(index, condition, above, split.filter(), layout),
                         Long.MAX_VALUE);
                 if (gathering.coveredRows() > 0 && pays(index.definition(), gathering, condition, recent, keys, rows)) {
                     lookups.add(new Lookup(condition, gathering));
@@ -120,26 +106,21 @@ final class IndexChoice {
         lookups.sort(Comparator.comparingDouble(Lookup::promise).reversed());
         IndexDemand demand = reference.caches().indexDemand();
         for (Lookup lookup : lookups) {
-            Optional<List<Chunk>> chunks =
-                    Work.ifAffordable(() -> lookup.gathering.read(limit(lookup.gathering, rows, reference.caches())));
-            if (chunks.isPresent()) {
+            Optional<TableScan> scan = scanOf(lookup.gathering, split, reference, recent);
+            if (scan.isPresent()) {
                 int columnId = lookup.condition.column().id();
                 demand.insist(IndexRequest.use(table.id(), columnId));
                 if (!lookup.gathering.isCovering() && rows > WORTH_AN_INDEX) {
                     demand.note(
                             IndexRequest.want(table.id(), columnId, layout.ids().asList()));
                 }
-                ScanCounts counts =
-                        parts.allSkipped().through(lookup.gathering.describe().orElseThrow());
-                return Optional.of(ChunkScan.of(
-                        chunks.get(),
-                        Predicate.All.TRUE,
-                        split.columns(),
-                        new ChunkScan.Source(List.of(), () -> counts),
-                        reference.reading().cancellation()));
+                return scan;
             }
         }
-        if (rows > WORTH_AN_INDEX && !recent && keys == Integer.MAX_VALUE) {
+        if (rows > WORTH_AN_INDEX
+                && !recent
+                && keys == Integer.MAX_VALUE
+                && reference.tenantColumnId().isEmpty()) {
             conditions.stream()
                     .filter(IndexChoice::isSearch)
                     .filter(condition -> lookups.stream()
@@ -164,14 +145,55 @@ final class IndexChoice {
         return !recent || index.commanded() || (gathering.isCovering() && isSearch(condition));
     }
 
-    private static Gathering.Limit limit(Gathering gathering, long rowsOfScan, TableCaches caches) {
-        long spared = Math.min(gathering.coveredRows(), rowsOfScan);
-        long affordable = Math.max(MOST_ENTRIES, caches.storage().memory().capacityBytes() / CACHE_BYTES_PER_ENTRY);
-        return new Gathering.Limit(
-                gathering.isCovering()
-                        ? Math.clamp(spared / ROWS_PER_ENTRY, FEW_ENTRIES, affordable)
-                        : Math.clamp(spared / ROWS_PER_POINTER, FEW_ENTRIES, MOST_ENTRIES),
-                Long.MAX_VALUE);
+    /** A tenant's rows are fewer than those of a value that its query also filters by. */
+    private static boolean hasBetterIndex(TableReference reference, TableState table, Predicate.Within condition) {
+        int columnId = reference.tenantColumnId().orElse(condition.column().id());
+        return columnId != condition.column().id()
+                && table.indexes().values().stream()
+                        .anyMatch(index -> index.definition().columnId() == columnId
+                                && index.definition().isChild());
+    }
+
+    /** Empty if it proves too large, or the index damaged. */
+    private static Optional<TableScan> scanOf(
+            Gathering gathering, Split split, TableReference reference, boolean recent) {
+        ScanCounts counts =
+                reference.parts().allSkipped().through(gathering.describe().orElseThrow());
+        var source = new ChunkScan.Source(
+                List.of(),
+                tenantOf(
+                        gathering.sought().condition().column(),
+                        reference.request().filter()),
+                () -> counts);
+        long spared = Math.min(gathering.coveredRows(), split.rows());
+        if (gathering.isCovering()) {
+            long most = Math.max(FEW_ENTRIES, spared / (recent ? ROWS_PER_ENTRY : 2));
+            return Optional.ofNullable(gathering.unlessStopped(gathering::entries))
+                    .filter(_ -> gathering.mayHaveAtMost(most))
+                    .map(_ -> new RunScan(gathering, split.columns(), source, reference.caches(), reference.reading())
+                            .settled())
+                    .filter(_ -> !gathering.foundIndexDamaged());
+        }
+        var limit = new Gathering.Limit(
+                Math.clamp(spared / ROWS_PER_POINTER, FEW_ENTRIES, MOST_ENTRIES), Long.MAX_VALUE, 0);
+        return Work.ifAffordable(() -> gathering.read(limit, true))
+                .map(chunks -> ChunkScan.of(chunks, Predicate.All.TRUE, split.columns(), source, reference.reading()));
+    }
+
+    /** Null unless the filter allows the column only one value. */
+    private static ChunkScan.@Nullable Tenant tenantOf(Column column, Filter filter) {
+        return switch (filter) {
+            case Filter.In in
+            when in.columnId() == column.id() && in.values().size() == 1 ->
+                new ChunkScan.Tenant(column, in.values().getFirst());
+            case Filter.And(List<Filter> terms) ->
+                terms.stream()
+                        .map(term -> tenantOf(column, term))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+            default -> null;
+        };
     }
 
     private record Lookup(Predicate.Within condition, Gathering gathering) {

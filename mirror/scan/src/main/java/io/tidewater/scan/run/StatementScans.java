@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,17 +42,20 @@ public final class StatementScans {
     /**
      * @param needed for each request, the ids of all columns that the statement reads of it
      * @param inMemory for a request's place in the list, the rows that pass its filter, if they are at hand
+     * @param tenantColumns for the same, the id of the column that finds a tenant's rows, by its own values or by a parent's
      */
     public static List<Scan> open(
             List<ScanRequest> requests,
             List<TableParts> tables,
             List<ImmutableIntArray> needed,
             IntFunction<@Nullable ChunkScan> inMemory,
+            IntFunction<OptionalInt> tenantColumns,
             TableCaches caches,
             Reading reading) {
         var statement = new StatementScans();
         for (int i = 0; i < requests.size(); i++) {
-            var reference = new TableReference(requests.get(i), needed.get(i), tables.get(i), caches, reading);
+            var reference = new TableReference(
+                    requests.get(i), needed.get(i), tenantColumns.apply(i), tables.get(i), caches, reading);
             statement.references.add(reference);
             ChunkScan held = inMemory.apply(i);
             statement.scans.add(reference.best(held != null ? held : reference.open()));
@@ -97,7 +101,9 @@ public final class StatementScans {
             List<Reduction> useful = new ArrayList<>();
             open.removeIf(reduction -> reduction.source == source && useful.add(reduction));
             if (scans.get(source) instanceof SplitScan unfound && isWorthFinding(unfound, useful)) {
-                scans.set(source, unfound.findAtMost(MAX_JOIN_VALUES));
+                scans.set(source, references.get(source).inTurn(unfound).findAtMost(MAX_JOIN_VALUES));
+            } else if (scans.get(source) instanceof RunScan stored && hasLargerTarget(stored, useful)) {
+                scans.set(source, stored.found());
             }
             useful.forEach(this::narrow);
         }
@@ -107,14 +113,18 @@ public final class StatementScans {
     private boolean isWorthFinding(SplitScan source, List<Reduction> reductions) {
         long estimate = source.estimatedRows();
         return source.split().rows() <= ParquetWriter.ROW_GROUP_ROWS
-                || (estimate <= (long) MAX_JOIN_VALUES * ESTIMATE_SLACK
-                        && reductions.stream()
-                                .anyMatch(
-                                        reduction -> scans.get(reduction.target).estimatedRows() > 2 * estimate));
+                || (estimate <= (long) MAX_JOIN_VALUES * ESTIMATE_SLACK && hasLargerTarget(source, reductions));
+    }
+
+    private boolean hasLargerTarget(TableScan source, List<Reduction> reductions) {
+        return reductions.stream()
+                .anyMatch(reduction -> scans.get(reduction.target).estimatedRows() > 2 * source.estimatedRows());
     }
 
     private static boolean mayShrink(TableScan scan) {
-        return scan instanceof SplitScan || (scan instanceof ChunkScan && scan.estimatedRows() > FEW_ROWS);
+        return scan instanceof SplitScan
+                || scan instanceof RunScan
+                || (scan instanceof ChunkScan && scan.estimatedRows() > FEW_ROWS);
     }
 
     private void narrow(Reduction reduction) {
@@ -125,13 +135,30 @@ public final class StatementScans {
                         || (source instanceof ChunkScan other && other.isMostOfTenantOf(held)))) {
             return;
         }
+        if (target instanceof RunScan && source.estimatedRows() > target.estimatedRows() / 2) {
+            return;
+        }
         source.values(reduction.sourceColumn).ifPresent(values -> {
             var term = new Predicate.Within(reduction.targetColumn, values);
             scans.set(
                     reduction.target,
                     switch (target) {
                         case SplitScan unfound ->
-                            references.get(reduction.target).narrowed(unfound, term);
+                            references
+                                    .get(reduction.target)
+                                    .narrowed(
+                                            unfound,
+                                            term,
+                                            source instanceof ChunkScan held
+                                                    ? held.asParents(
+                                                            references
+                                                                    .get(reduction.source)
+                                                                    .parts()
+                                                                    .table()
+                                                                    .schema(),
+                                                            reduction.sourceColumn)
+                                                    : null);
+                        case RunScan stored -> stored.narrowed(term);
                         case ChunkScan held -> held.narrowed(term);
                         case FoundScan _ -> target;
                     });

@@ -3,6 +3,7 @@ package io.tidewater.scan.run;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
@@ -18,11 +19,17 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** One table of a statement. It makes the table's scan, through an index where one helps. */
 record TableReference(
-        ScanRequest request, ImmutableIntArray needed, TableParts parts, TableCaches caches, Reading reading) {
+        ScanRequest request,
+        ImmutableIntArray needed,
+        OptionalInt tenantColumnId,
+        TableParts parts,
+        TableCaches caches,
+        Reading reading) {
     TableScan open() {
         Predicate filter = SplitPlanner.filterOf(parts.table(), request);
         int[] keys = keyHashes(filter);
@@ -31,13 +38,13 @@ record TableReference(
         }
         Split split = SplitPlanner.plan(parts, request, filter);
         TableView view = caches.view(parts.table());
-        Optional<ChunkScan> indexed = IndexChoice.read(split, this);
+        Optional<TableScan> indexed = IndexChoice.read(split, this, _ -> null);
         if (indexed.isPresent()) {
             return indexed.get();
         }
         var scan = new SplitScan(split, view, reading, parts.allSkipped());
         if (request.topN() == null) {
-            IndexChoice.takeTurnIfIndexIsAwaited(scan, parts, caches);
+            AwaitedIndexes.delay(scan, parts, caches);
         }
         return scan;
     }
@@ -52,10 +59,28 @@ record TableReference(
             return scan;
         }
         return switch (scan) {
-            case SplitScan unfound -> unfound.findBest(topN);
+            case SplitScan unfound -> inTurn(unfound).findBest(topN);
+            case RunScan stored -> {
+                TableScan found = stored.findBest(topN, parts.table().column(topN.columnId()));
+                yield stored.foundIndexDamaged()
+                        ? best(new SplitScan(
+                                SplitPlanner.plan(parts, request),
+                                caches.view(parts.table()),
+                                reading,
+                                parts.allSkipped()))
+                        : found;
+            }
             case ChunkScan held -> held.best(topN, parts.table().column(topN.columnId()));
             case FoundScan _ -> scan;
         };
+    }
+
+    /** For a scan whose rows are about to be found. */
+    SplitScan inTurn(SplitScan scan) {
+        if (tenantColumnId.isPresent()) {
+            AwaitedIndexes.awaitTurn(scan.split(), parts, caches, reading);
+        }
+        return scan;
     }
 
     /** Null unless the filter takes only a few values of the first key column. */
@@ -87,10 +112,15 @@ record TableReference(
     }
 
     /** The scan with the values that the other side of a join has. */
-    TableScan narrowed(SplitScan scan, Predicate.Within values) {
+    TableScan narrowed(SplitScan scan, Predicate.Within values, @Nullable Parents parents) {
         SplitScan narrowed = scan.narrowed(values);
         boolean mayGain = values.values().listed() > 0 && scan.estimatedRows() > ParquetWriter.ROW_GROUP_ROWS;
-        Optional<ChunkScan> indexed = mayGain ? IndexChoice.read(narrowed.split(), this) : Optional.empty();
-        return indexed.isPresent() ? indexed.get() : narrowed;
+        Optional<TableScan> indexed = mayGain
+                ? IndexChoice.read(narrowed.split(), this, term -> term.equals(values) ? parents : null)
+                : Optional.empty();
+        if (indexed.isEmpty()) {
+            AwaitedIndexes.delay(narrowed, parts, caches);
+        }
+        return indexed.orElse(narrowed);
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The scan of one table of a statement, at one of the stages that {@link StatementScans} takes it through. */
-sealed interface TableScan extends Scan permits SplitScan, FoundScan, ChunkScan {
+sealed interface TableScan extends Scan permits SplitScan, FoundScan, ChunkScan, RunScan {
     /** A set that holds every value of the column that this scan yields, if one is known. */
     Optional<ValueSet> values(Column column);
 

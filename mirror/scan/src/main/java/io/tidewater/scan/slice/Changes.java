@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tidewater.base.Work;
 import io.tidewater.scan.chunk.Chunk;
-import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.chunk.ChunkWriter;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
@@ -84,18 +83,19 @@ record Changes(
      * an update that moves a row names only the new one.
      */
     Chunk hideChanged(Chunk chunk, int firstGroup, int endGroup) {
-        return chunk.without(keysMeeting(chunk.firstKeyHashes(), firstGroup, endGroup));
+        List<Keys> meeting = keysMeeting(chunk.firstKeyHashes(), firstGroup, endGroup);
+        return meeting.isEmpty() ? chunk : chunk.without(_ -> meeting);
     }
 
     /** The rows that the groups from one on leave behind at a batch, as far as the column has one of the values. */
-    List<Chunk> rows(Column column, SliceValues values, ChunkLayout layout, int firstGroup, long batch) {
+    List<Chunk> rows(Column column, SliceValues values, ChunkWriter out, int firstGroup, long batch) {
         int endGroup = groupsThrough(batch);
         var meeting = new BitSet();
         ValueSet sought = values.search(requireNonNull(indexOn(column)), firstGroup, endGroup, meeting);
         if (sought == null) {
             return List.of();
         }
-        var out = new ChunkWriter(layout);
+
         for (int i = meeting.nextSetBit(0); i >= 0; i = meeting.nextSetBit(i + 1)) {
             if (!groups.get(i).isDecoded(out.layout().columns())) {
                 groups.get(i).readAhead(out.layout().columns());
@@ -106,7 +106,7 @@ record Changes(
             Work.step(group.rows());
             Selection selection = Selection.all(group.rows());
             group.retain(column, sought, selection);
-            out.add(group, lastOfTheirKeys(i, selection.rows(), endGroup), batch);
+            out.add(group, lastOfTheirKeys(i, selection.rows(), endGroup), _ -> group.recency());
         }
         return out.take();
     }
@@ -117,9 +117,9 @@ record Changes(
             return rows;
         }
         Group group = groups.get(index);
-        Keys all = group.keys(table);
         long[] dead = Bits.allocate(rows.length);
         if (((Part.Pending) group.part()).segment().deadRows() > 0) {
+            Keys all = group.keys(table);
             var operations = (BytesVector) group.column(ChangeColumns.OPERATION).take(rows);
             for (int i = 0; i < rows.length; i++) {
                 if (ChangeColumns.operation(operations, i) == Operation.DELETE
@@ -133,7 +133,7 @@ record Changes(
                 .hashesOfRuns();
         List<Keys> later = keysMeeting(hashes, index + 1, endGroup);
         if (!later.isEmpty()) {
-            Keys keys = all.take(rows);
+            Keys keys = group.keys(table).take(rows);
             later.forEach(probes -> KeyIntersection.forEachMatch(keys, probes, (row, _) -> Bits.set(dead, row)));
         }
         int[] kept = Bits.clearBits(dead, rows.length);
@@ -146,7 +146,7 @@ record Changes(
             return List.of();
         }
         var meeting = new BitSet(0);
-        indexes.getFirst().search(firstKeyHashes, firstGroup, endGroup, (_, group) -> meeting.set(group));
+        var _ = indexes.getFirst().search(firstKeyHashes, firstGroup, endGroup, meeting);
         if (meeting.isEmpty()) {
             return List.of();
         }

@@ -1,9 +1,11 @@
 package io.tidewater.scan.slice;
 
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.vector.Bits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -13,7 +15,7 @@ import java.util.List;
 final class GroupIndex {
     private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int LEAST_CAPACITY = 64;
-    private static final int ENTRY_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+    private static final int ENTRY_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES + 2;
 
     private final Column column;
     /** A link has a group's number plus one in its high half, and an entry's in the low. Zero ends a chain. */
@@ -21,6 +23,8 @@ final class GroupIndex {
 
     private final long[] links;
     private final int[] hashes;
+    /** Two bytes for each entry, which the processor's cache can hold. Most searches end here. */
+    private final long[] sieve;
     /** The adding thread's own: where each group's entries end. */
     private final List<Integer> ends = new ArrayList<>();
 
@@ -32,6 +36,7 @@ final class GroupIndex {
         heads = new long[capacity];
         links = new long[capacity];
         hashes = new int[capacity];
+        sieve = new long[capacity / 4];
     }
 
     static GroupIndex empty(Column column) {
@@ -52,7 +57,7 @@ final class GroupIndex {
     }
 
     long retainedBytes() {
-        return (Integer.BYTES + 2L * Long.BYTES) * hashes.length;
+        return (Integer.BYTES + 2L * Long.BYTES + 2) * hashes.length;
     }
 
     /** Adds groups, each as its values' hashes. The result may be this very index, which still answers rightly for the earlier groups. */
@@ -93,6 +98,7 @@ final class GroupIndex {
             }
             if (link < group) {
                 hashes[size] = source[i];
+                Bits.set(sieve, HashSieve.bitOf(source[i], sieve));
                 links[size] = heads[bucket];
                 HEADS.setRelease(heads, bucket, group | size++);
             }
@@ -100,24 +106,24 @@ final class GroupIndex {
         ends.add(size);
     }
 
-    /** Receives a group that may hold the value at a place among those sought. */
-    @FunctionalInterface
-    interface Matches {
-        void accept(int place, int group);
-    }
-
-    /** Searches the groups from {@code firstGroup} up to {@code endGroup}. */
-    void search(int[] sought, int firstGroup, int endGroup, Matches matches) {
+    /** Marks those groups from {@code firstGroup} up to {@code endGroup} that may hold a value, and gives the places of such values. */
+    int[] search(int[] sought, int firstGroup, int endGroup, BitSet groups) {
         long oldest = (firstGroup + 1L) << Integer.SIZE;
+        var places = new BitSet(0);
         for (int place = 0; place < sought.length; place++) {
             int hash = sought[place];
+            if (!Bits.get(sieve, HashSieve.bitOf(hash, sieve))) {
+                continue;
+            }
             for (long link = (long) HEADS.getAcquire(heads, bucket(hash)); link >= oldest; link = links[(int) link]) {
                 int group = (int) (link >>> Integer.SIZE) - 1;
                 if (hashes[(int) link] == hash && group < endGroup) {
-                    matches.accept(place, group);
+                    places.set(place);
+                    groups.set(group);
                 }
             }
         }
+        return HashSieve.toArray(places);
     }
 
     private int bucket(int hash) {

@@ -6,11 +6,18 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.base.Work;
 import io.tidewater.scan.cache.BoundedCache;
+import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.chunk.Chunk;
+import io.tidewater.scan.chunk.ChunkLayout;
+import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.run.Gathering;
 import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,18 +26,28 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tenant's place in the memory cache for one table: its slice at the last few batches that were read. A child table's place hangs
+ * One tenant's place in the caches for one table: its slice at the last few batches that were read. A child table's place hangs
  * below its parent's, and goes when that does.
  *
- * <p>A large slice is not worth loading for one query, which can read just what it needs. So each refusal doubles the rows that the
- * next attempt may take, and a tenant is loaded once it has been asked for often enough.
+ * <p>A large slice is not worth loading for one query, which can read just what it needs. So it is loaded for the second, if
+ * runs hold it. Otherwise each refusal doubles the rows that the next attempt may take.
+ *
+ * <p>A slice may take only a share of the room that all others leave, and goes once it is large beside that room. So as the
+ * caches fill, it is the largest tenants that are read from their runs.
  */
 final class KeptSlice {
     private static final int FIRST_ALLOWANCE = 1 << 14;
     /** A slice takes at most this share of the memory cache. */
     private static final int CACHE_SHARE = 6;
-    /** The cache shelters slices up to this size. Larger ones cost less for each byte to load again. */
+    /** A slice up to this size is loaded even if it pushes another out. */
     private static final int SMALL_BYTES = 256 << 10;
+
+    private static final int SHARE_OF_FREE_MEMORY = 3;
+    private static final int SHARE_OF_FREE_DISK = 8;
+    /** A minute. Rows, runs and room all come and go. */
+    private static final int REFUSED_ROUNDS = 12;
+    /** Twenty minutes, for one that would have to come from the store again. */
+    private static final int MOST_IDLE_ROUNDS_IF_DEAR = 240;
 
     private static final int OWN_BYTES = 400;
     private static final int MOST_VERSIONS = 6;
@@ -41,8 +58,10 @@ final class KeptSlice {
 
     private final class Weight implements BoundedCache.Weighed {
         private final long bytes;
+        private final long storedBytes;
 
-        Weight(long bytes) {
+        Weight(long bytes, long storedBytes) {
+            this.storedBytes = storedBytes;
             this.bytes = bytes;
         }
 
@@ -68,11 +87,12 @@ final class KeptSlice {
     private volatile List<Slice> versions = List.of();
 
     private volatile List<KeptSlice> children = List.of();
-    private volatile boolean small = true;
+
     private volatile boolean dropped;
     private volatile long allowance = FIRST_ALLOWANCE;
     // These guide upkeep. A lost update only shifts when something is dropped.
     private int idleRounds;
+    private int refusedRounds;
     private int roundsSinceOlderRead = 1;
     private boolean readAgain;
 
@@ -80,16 +100,29 @@ final class KeptSlice {
         this.searched = searched;
         this.tenant = tenant;
         this.parent = parent;
-        slot = searched.table().caches().storage().memory().newShelteredSlot(() -> small);
+        slot = searched.table().caches().storage().memory().newShelteredSlot(() -> true);
     }
 
-    SearchedColumn searched() {
-        return searched;
+    Descent descent() {
+        return parent == null
+                ? Descent.from(searched)
+                : new Descent(searched, parent.slice.descent(), parent.column.id());
     }
 
-    @Nullable
-    Parent parent() {
-        return parent;
+    Value tenant() {
+        return tenant;
+    }
+
+    /** For a tenant that is known to recur. */
+    void allowAnySize() {
+        if (allowance != REFUSED) {
+            allowance = Long.MAX_VALUE;
+        }
+    }
+
+    /** Whether it has a slice, or has lately been found too large for one. */
+    boolean isSettled() {
+        return !versions.isEmpty() || allowance == REFUSED;
     }
 
     /** Those of its newest version, or -1 if it has none. */
@@ -132,7 +165,7 @@ final class KeptSlice {
      * Its slice at the tables' batch, or null if the query had better read the files.
      *
      * @param above the parent's slice at that batch
-     * @param expectedRows a guess, or zero
+     * @param expectedRows a guess, or zero, or the largest number if only a small one is to be loaded
      */
     @Nullable
     Slice read(
@@ -171,14 +204,14 @@ final class KeptSlice {
     /**
      * One round of upkeep, for it and all below it. Whatever stands before the batch is brought forward or dropped.
      *
-     * @param mostIdleRounds what no query has read for longer is dropped
      */
-    void keepUp(TablesAtBatch tables, long batch, int mostIdleRounds, Reading reading) {
-        // Most lookups of a single row never come again.
-        boolean passing = !readAgain && parent == null && searched.findsSingleRows();
-        if (++idleRounds > (passing ? 1 : mostIdleRounds) || !searched.table().isOf(tables)) {
+    void keepUp(TablesAtBatch tables, long batch, Reading reading) {
+        if (++idleRounds > mostIdleRounds() || !searched.table().isOf(tables) || crowdsOthersOut()) {
             drop();
             return;
+        }
+        if (allowance == REFUSED && ++refusedRounds % REFUSED_ROUNDS == 0) {
+            allowance = FIRST_ALLOWANCE;
         }
         searched.table().noteInUse();
         List<Slice> known = versions;
@@ -190,15 +223,49 @@ final class KeptSlice {
             // Reads that began a moment ago still need theirs.
             var _ = inTurn(() -> {
                 long recent = versions.stream()
-                        .filter(version -> version.batch() > tables.batch() - MOST_VERSIONS)
+                        .filter(version -> idleRounds <= 1 && version.batch() > tables.batch() - MOST_VERSIONS)
                         .count();
                 keep(versions.stream().limit(Math.max(1, recent)).toList());
                 return null;
             });
         }
-        for (KeptSlice child : children) {
-            child.keepUp(tables, batch, mostIdleRounds, reading);
+        known = versions;
+        if (!known.isEmpty()
+                && caches().chunkStore().relieveMemoryOf(known.getFirst().chunks())) {
+            var _ = inTurn(() -> {
+                keep(versions);
+                return null;
+            });
         }
+        known.forEach(Slice::noteKept);
+        for (KeptSlice child : children) {
+            child.keepUp(tables, batch, reading);
+        }
+    }
+
+    private int mostIdleRounds() {
+        if (!readAgain && parent == null && searched.findsSingleRows()) {
+            // Most lookups of a single row never come again.
+            return 1;
+        }
+        List<Slice> known = versions;
+        if (known.isEmpty()
+                || known.getFirst().origin().isEmpty()
+                || !searched.isInUse()
+                || searched.findsSingleRows()) {
+            return Slices.MOST_IDLE_ROUNDS;
+        }
+        // Few of a tenant's pages may need a child, so it stays as long as its parent.
+        return parent == null ? MOST_IDLE_ROUNDS_IF_DEAR : Integer.MAX_VALUE;
+    }
+
+    private boolean crowdsOthersOut() {
+        Weight weight = slot.peek();
+        Storage storage = caches().storage();
+        return weight != null
+                && (weight.bytes > Math.max(SMALL_BYTES, storage.memory().roomInShelter())
+                        || weight.storedBytes
+                                > Math.max(SMALL_BYTES, storage.disk().roomInShelter() / 2));
     }
 
     void drop() {
@@ -214,6 +281,7 @@ final class KeptSlice {
             parent.slice.removeChild(this);
         }
         slot.clear();
+        versions.forEach(version -> version.chunks().forEach(Chunk::release));
         children.forEach(KeptSlice::drop);
     }
 
@@ -231,7 +299,7 @@ final class KeptSlice {
     private @Nullable Slice inTurn(Supplier<@Nullable Slice> work) {
         // Once it is kept, the cache counts it in place of the statement.
         return turn.<@Nullable Slice>take(
-                searched.table().caches().storage().environment(),
+                caches().storage().environment(),
                 () -> Work.briefly(() -> Work.ifAffordable(work)).orElse(null));
     }
 
@@ -253,11 +321,11 @@ final class KeptSlice {
         SliceMaker maker = maker(tables, reading, Integer.MAX_VALUE);
         for (Slice earlier : versions) {
             if (maker.canAdvance(earlier) && earlier.layout().holdsAll(needed)) {
-                // A child keeps the values of parents that have left, until they are most.
-                if (above != null && earlier.values().size() > 2 * above.rows() + Long.SIZE) {
+                // A child keeps the rows of parents that have left, until those may be most.
+                if (above != null && earlier.valuesEver() > 2 * above.rows() + Long.SIZE) {
                     return null;
                 }
-                return add(maker.advance(earlier, above == null ? null : valuesAbove(above, earlier), above));
+                return add(maker.advance(earlier, above == null ? earlier.values() : valuesOf(above)));
             }
         }
         return null;
@@ -268,37 +336,68 @@ final class KeptSlice {
         TableParts parts = tables.parts(searched.table().schema().id());
         // A tenant that has most of a table gains little from a slice.
         long most = Math.max(FIRST_ALLOWANCE, searched.table().rows(parts) / 2);
-        long rows = Math.min(allowance, most);
+        ChunkLayout layout = searched.layoutFor(parts, needed);
+        if (!layout.holdsAll(needed)) {
+            return null;
+        }
+        boolean inRuns = searched.isInRuns(parts, layout);
+        boolean onlySmall = expectedRows == Long.MAX_VALUE;
+        long rows = onlySmall ? FIRST_ALLOWANCE : inRuns && parent != null ? most : Math.min(allowance, most);
         if (slot.peek() == null) {
             keep(versions);
         }
-        Slice slice = expectedRows > rows && rows < most
+        Slice slice = !onlySmall && expectedRows > rows && rows < most
                 ? null
-                : maker(tables, reading, rows)
-                        .load(
-                                searched.layoutFor(parts, needed),
-                                above == null
-                                        ? ColumnVector.repeat(searched.column().type(), tenant, 1)
-                                        : valuesAbove(above, null),
-                                above);
-        allowance =
-                slice != null ? FIRST_ALLOWANCE : rows == most || rows > mostBytes() / Long.BYTES ? REFUSED : 2 * rows;
-        if (slice != null && above == null) {
-            searched.noteLoaded(slice.rows());
+                : load(maker(tables, reading, rows), layout, above);
+        if (slice != null) {
+            allowance = FIRST_ALLOWANCE;
+            caches().slices().noteLoaded();
+            if (above == null) {
+                searched.noteLoaded(slice.rows());
+            }
+        } else if (!onlySmall) {
+            allowance = rows == most || rows > mostBytes() / Long.BYTES ? REFUSED : inRuns ? Long.MAX_VALUE : 2 * rows;
         }
         return add(slice);
     }
 
-    private @Nullable ColumnVector valuesAbove(Slice above, @Nullable Slice earlier) {
-        return above.valuesNewTo(earlier, requireNonNull(parent).column);
+    private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Slice above) {
+        if (parent == null) {
+            ColumnType type = searched.column().type();
+            return maker.load(layout, SliceValues.of(ColumnVector.repeat(type, tenant, 1), ValueOrder.of(type)), null);
+        }
+        SliceValues.OfParents values = valuesOf(requireNonNull(above));
+        SearchedColumn top = parent.slice.searched;
+        return maker.load(
+                layout,
+                values,
+                parent.slice.parent != null
+                        ? null
+                        : Parents.of(top.table().schema(), parent.column, top.column(), tenant, values::writtenAfter));
+    }
+
+    private SliceValues.OfParents valuesOf(Slice above) {
+        return new SliceValues.OfParents(above.chunks(), requireNonNull(parent).column);
     }
 
     private SliceMaker maker(TablesAtBatch tables, Reading reading, long rows) {
-        return new SliceMaker(searched, tables, reading, new Gathering.Limit(rows, mostBytes()));
+        Storage storage = caches().storage();
+        long bytes = Math.max(SMALL_BYTES, storage.memory().roomInShelter() / SHARE_OF_FREE_MEMORY);
+        long storedBytes = storage.disk().roomInShelter() / SHARE_OF_FREE_DISK;
+        // A query holds the columns that it reads, which take about twice as much decoded.
+        return new SliceMaker(
+                searched,
+                tables,
+                reading,
+                new Gathering.Limit(rows, Math.min(bytes, mostBytes()), Math.min(storedBytes, mostBytes() / 2)));
+    }
+
+    private TableCaches caches() {
+        return searched.table().caches();
     }
 
     private long mostBytes() {
-        return searched.table().caches().storage().memory().capacityBytes() / CACHE_SHARE;
+        return caches().storage().memory().capacityBytes() / CACHE_SHARE;
     }
 
     @SuppressWarnings("ReferenceEquality") // A slice that has not changed shares its list.
@@ -310,7 +409,7 @@ final class KeptSlice {
         List<Slice> next = new ArrayList<>(known.size() + 1);
         boolean unchanged = true;
         for (Slice old : known) {
-            unchanged &= old.chunks() == slice.chunks() && old.values() == slice.values();
+            unchanged &= old.chunks() == slice.chunks();
             if (old.batch() != slice.batch()) {
                 next.add(old);
             }
@@ -323,7 +422,10 @@ final class KeptSlice {
         next.sort((left, right) -> Long.compare(right.batch(), left.batch()));
         if (unchanged && !known.isEmpty()) {
             versions = List.copyOf(next);
-        } else if (Slice.retainedBytes(List.of(slice)) > mostBytes()) {
+            return slice;
+        }
+        var _ = caches().chunkStore().relieveMemoryOf(slice.chunks());
+        if (Slice.retainedBytes(List.of(slice)) > mostBytes()) {
             allowance = REFUSED;
             keep(List.of());
         } else {
@@ -334,9 +436,9 @@ final class KeptSlice {
 
     private void keep(List<Slice> next) {
         versions = next;
-        long bytes = OWN_BYTES + Slice.retainedBytes(next);
-        small = bytes <= SMALL_BYTES;
-        slot.put(new Weight(bytes));
+        slot.put(new Weight(
+                OWN_BYTES + Slice.retainedBytes(next),
+                next.isEmpty() ? 0 : next.getFirst().storedBytes()));
         if (dropped) {
             slot.clear();
         }

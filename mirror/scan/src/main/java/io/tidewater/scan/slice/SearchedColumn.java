@@ -1,10 +1,11 @@
 package io.tidewater.scan.slice;
 
 import com.google.common.primitives.ImmutableIntArray;
-import com.google.common.primitives.Ints;
 import io.tidewater.scan.chunk.ChunkLayout;
+import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.Indexes;
+import io.tidewater.scan.run.StatementScans;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.index.IndexRequest;
@@ -13,11 +14,13 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A column that queries find rows by: the slices of its values, and what has been learned of it. Its counts are kept without locks, since they only guide. */
@@ -40,8 +43,8 @@ final class SearchedColumn {
     private final Map<Value, KeptSlice> tenants = new ConcurrentHashMap<>();
     /** A byte of the hash of each value that was lately searched for and had no slice. */
     private final byte[] seen = new byte[REMEMBERED_VALUES];
-    /** How often searches have had a window on each column, by its place in the table. */
-    private final int[] windows;
+    /** How often searches have had a window on each column, by its id. */
+    private final Map<Integer, Integer> windows = new ConcurrentHashMap<>();
 
     private volatile ChunkLayout layout;
     private int distinct;
@@ -49,6 +52,9 @@ final class SearchedColumn {
     private long loadedRows;
     private int searches;
     private boolean searchedLately;
+    private boolean windowsCounted;
+    private int idleRounds = Slices.MOST_IDLE_ROUNDS;
+    private int votesForAncestors;
     private volatile List<Ancestor> ancestors = List.of();
 
     SearchedColumn(TableSlices table, Column column) {
@@ -56,7 +62,6 @@ final class SearchedColumn {
         this.column = column;
         leadsKey = column.id() == table.schema().keyColumnIds().getFirst();
         layout = new ChunkLayout(table.schema(), id -> id == column.id());
-        windows = new int[table.schema().columns().size()];
     }
 
     TableSlices table() {
@@ -65,6 +70,10 @@ final class SearchedColumn {
 
     Column column() {
         return column;
+    }
+
+    boolean leadsKey() {
+        return leadsKey;
     }
 
     boolean isKey() {
@@ -132,10 +141,66 @@ final class SearchedColumn {
     /** A slice is loaded with all columns that searches by this one have used, so that it is loaded once. */
     void noteUsed(ImmutableIntArray needed) {
         if (!layout.holdsAll(needed)) {
-            synchronized (this) {
-                layout = layout.with(needed);
+            // The table decides under its lock whether a new schema still has them.
+            synchronized (table) {
+                ChunkLayout before = layout;
+                layout = new ChunkLayout(table.schema(), id -> before.holds(id) || needed.contains(id));
             }
         }
+    }
+
+    /** For a node that has had no such search yet. The index says what those of other nodes need. */
+    void expectUseOf(IndexDefinition index) {
+        noteUsed(ImmutableIntArray.copyOf(index.heldColumnIds()));
+        ancestors = index.ancestors();
+        table.noteInUse();
+        table.caches().of(table.schema().id()).noteQuery();
+    }
+
+    ImmutableIntArray used() {
+        return layout.ids();
+    }
+
+    ImmutableIntArray usedAmong(TableIndex index) {
+        return ImmutableIntArray.copyOf(
+                used().stream().filter(index.definition().heldColumnIds()::contains));
+    }
+
+    /** Whether runs hold those columns of nearly all the table's files. */
+    boolean isInRuns(TableParts parts, ChunkLayout columns) {
+        TableIndex index = index(parts, columns.ids());
+        if (index == null
+                || !index.definition().heldColumnIds().containsAll(columns.ids().asList())) {
+            return false;
+        }
+        Coverage coverage = coverage(parts, index);
+        return coverage.uncovered().rows() < coverage.coveredRows() / 8;
+    }
+
+    /** Starts to fetch the tenant's pages. It may wait for the runs' directories. */
+    void fetchTenant(TableParts parts, TableIndex index, Value tenant) {
+        table.caches()
+                .indexReader()
+                .fetchTenant(
+                        parts.table().schema(),
+                        index.definition(),
+                        coverage(parts, index).runs(),
+                        tenant);
+    }
+
+    private Coverage coverage(TableParts parts, TableIndex index) {
+        return table.caches()
+                .of(table.schema().id())
+                .coverage(parts, index, table.overlay().afterPosition());
+    }
+
+    boolean isInUse() {
+        return idleRounds < Slices.MOST_IDLE_ROUNDS;
+    }
+
+    /** Counts a round of upkeep. */
+    void noteRound() {
+        idleRounds = Math.min(idleRounds + 1, Slices.MOST_IDLE_ROUNDS);
     }
 
     /** The columns to load: all that have been used, less any that would keep the index from covering this one. */
@@ -151,7 +216,7 @@ final class SearchedColumn {
     /** Of the table's indexes on the column, the one that best covers its rows and these columns, under the tenants that are searched. */
     @Nullable
     TableIndex index(TableParts parts, ImmutableIntArray columnIds) {
-        return Indexes.best(parts, column.id(), ancestors, columnIds);
+        return Indexes.best(parts, table.caches().of(table.schema().id()), column.id(), ancestors, columnIds);
     }
 
     void noteSearch() {
@@ -160,58 +225,81 @@ final class SearchedColumn {
         }
         if (!searchedLately) {
             searchedLately = true;
+            idleRounds = 0;
         }
     }
 
     void noteWindow(int columnId) {
-        int place = table.schema().indexOf(columnId);
+
         // The first column to get this far has won, and further counting would only make threads contend.
-        if (Ints.max(windows) < ASSUMED_VALUES) {
-            windows[place]++;
+        if (!windowsCounted) {
+            windowsCounted = windows.merge(columnId, 1, Integer::sum) >= ASSUMED_VALUES;
         }
     }
 
-    /** Notes a search for the children of a slice's rows. */
-    void noteSearchUnder(KeptSlice.Parent parent) {
-        if (ancestors.isEmpty()) {
-            List<Ancestor> way = new ArrayList<>();
-            SearchedColumn top = this;
-            for (KeptSlice.Parent step = parent;
-                    step != null;
-                    step = step.slice().parent()) {
-                top = step.slice().searched();
-                way.add(new Ancestor(top.table.schema().id(), step.column().id(), top.column.id()));
+    /**
+     * Notes a search for the children of a tenant's rows. Of the ways that lead there, it keeps the one that most of the first searches take.
+     *
+     * @param way empty if it is not one to place rows by
+     */
+    void noteSearchUnder(Supplier<List<Ancestor>> way) {
+        List<Ancestor> taken = votesForAncestors < MANY_VALUES ? way.get() : List.of();
+        if (!taken.isEmpty()) {
+            if (votesForAncestors <= 0) {
+                ancestors = taken;
             }
-            if (way.getLast().joinColumnId() == way.getLast().nextColumnId()) {
-                // The table below the top one has the tenant itself.
-                way.removeLast();
-            } else if (top.isKey()) {
-                way.clear();
-            }
-            ancestors = List.copyOf(way);
+            votesForAncestors += taken.equals(ancestors) ? 1 : -1;
         }
         noteSearch();
     }
 
+    /** Whether another table's column most likely has the same values. */
+    boolean namesTenantsOf(Column other) {
+        return other.name().equals(column.name()) && StatementScans.compareAlike(other.type(), column.type());
+    }
+
+    /** The parent that its rows are placed under, if that has the tenant itself. */
+    @Nullable
+    Ancestor onlyAncestor() {
+        List<Ancestor> way = ancestors;
+        return way.size() == 1 ? way.getFirst() : null;
+    }
+
+    boolean namesManyValues() {
+        return variety() >= MANY_VALUES;
+    }
+
+    /** About how many different values it has been searched for. */
+    int variety() {
+        return Math.max(distinct, loads);
+    }
+
     /** Asks for the index that its searches would gain from, if there have been any since the last call. */
-    void noteDemand(TableParts parts, IndexDemand demand) {
+    void noteDemand(TablesAtBatch served, IndexDemand demand) {
         if (!searchedLately) {
             return;
         }
         searchedLately = false;
         int tableId = table.schema().id();
+        TableParts parts = served.parts(tableId);
         TableIndex index = index(parts, layout.ids());
         if (index != null) {
             demand.insist(IndexRequest.use(tableId, column.id()));
+            if (leadsToTheSameTenants(index.definition().ancestors(), served)) {
+                // Apply builds no second index for another way there.
+                ancestors = index.definition().ancestors();
+                votesForAncestors = MANY_VALUES;
+            }
         }
         List<Ancestor> way = ancestors;
         List<Integer> used = layout.ids().asList();
-        int[] counts = windows.clone();
-        int most = Ints.max(counts);
+        Optional<Integer> order = windows.entrySet().stream()
+                .filter(entry -> table.schema().column(entry.getKey()).isPresent())
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
         IndexRequest request = IndexRequest.want(tableId, column.id(), used).under(way);
-        if (most > 0 && way.isEmpty()) {
-            request = request.orderedBy(
-                    table.schema().columns().get(Ints.indexOf(counts, most)).id());
+        if (order.isPresent() && way.isEmpty()) {
+            request = request.orderedBy(order.get());
         }
         if (searches >= RECURRING
                 && !(leadsKey && way.isEmpty())
@@ -219,6 +307,18 @@ final class SearchedColumn {
                 && (index == null || !fulfils(index.definition(), request))) {
             demand.insist(request);
         }
+    }
+
+    private boolean leadsToTheSameTenants(List<Ancestor> way, TablesAtBatch tables) {
+        Function<List<Ancestor>, Optional<String>> name =
+                some -> some.isEmpty() || !tables.has(some.getLast().tableId())
+                        ? Optional.empty()
+                        : tables.parts(some.getLast().tableId())
+                                .table()
+                                .schema()
+                                .column(some.getLast().nextColumnId())
+                                .map(Column::name);
+        return name.apply(way).isPresent() && name.apply(way).equals(name.apply(ancestors));
     }
 
     private static boolean fulfils(IndexDefinition index, IndexRequest request) {

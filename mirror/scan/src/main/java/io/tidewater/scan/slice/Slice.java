@@ -5,7 +5,6 @@ import io.tidewater.base.Work;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.chunk.ChunkWriter;
-import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
@@ -15,52 +14,53 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All live rows of a table in which one column has any of some values, as they are after one batch. It names no file, so it outlasts apply, compaction and the merging of runs. It is immutable.
  *
- * @param parentLine that of the parent's slice whose values it has
+ * <p>A child's slice may also have some live rows of parents that have left.
+ *
+ * @param valuesEver how many values it has been given since it was loaded
  * @param origin what {@code EXPLAIN} says that it was loaded through
  */
 record Slice(
         ChunkLayout layout,
         List<Chunk> chunks,
         SliceValues values,
+        long valuesEver,
         long rows,
         long batch,
-        SliceLine line,
-        @Nullable SliceLine parentLine,
+        long position,
         Optional<String> origin) {
     static Slice loaded(
             ChunkLayout layout,
             List<Chunk> chunks,
             SliceValues values,
-            long batch,
-            @Nullable Slice parent,
+            long count,
+            TablesAtBatch at,
             Optional<String> origin) {
         return new Slice(
                 layout,
                 ChunkWriter.merged(layout, chunks),
                 values,
+                count,
                 liveRows(chunks),
-                batch,
-                new SliceLine(batch),
-                parent == null ? null : parent.line,
+                at.batch(),
+                at.position().value(),
                 origin);
     }
 
     /** What it has become at a later batch. */
-    Slice advanced(List<Chunk> next, SliceValues nextValues, long later, @Nullable Slice parent) {
+    Slice advanced(List<Chunk> next, SliceValues nextValues, long added, TablesAtBatch at) {
         boolean same = next.equals(chunks);
         return new Slice(
                 layout,
                 same ? chunks : ChunkWriter.merged(layout, next),
                 nextValues,
+                valuesEver + added,
                 same ? rows : liveRows(next),
-                later,
-                line.advance(batch, later),
-                parent == null ? null : parent.line,
+                at.batch(),
+                at.position().value(),
                 origin);
     }
 
@@ -76,37 +76,40 @@ record Slice(
     static List<Chunk> union(List<Slice> slices, Column column) {
         if (slices.size() == 1) {
             return slices.getFirst().chunks;
+        } else if (slices.getFirst().values instanceof SliceValues.Listed) {
+            return slices.stream().flatMap(slice -> slice.chunks.stream()).toList();
         }
+        ValueOrder order = ValueOrder.of(column.type());
+        List<Slice> rising = slices.stream()
+                .sorted(Comparator.comparingLong(Slice::valuesEver))
+                .toList();
         List<Chunk> chunks = new ArrayList<>();
         List<ColumnVector> taken = new ArrayList<>();
-        for (Slice slice : slices.stream()
-                .sorted(Comparator.comparingLong(it -> it.values.size()))
-                .toList()) {
+        for (int i = 0; i < rising.size(); i++) {
+            List<Chunk> own = rising.get(i).chunks;
+            // What it has of a parent that has left may be incomplete, so that is left to the slice that has the parent
+            // now.
+            boolean last = i == rising.size() - 1;
+            List<ColumnVector> values = last ? List.of() : rising.get(i).values.vectors();
             Work.runBriefly(() -> {
-                ValueSet shared = slice.values.among(taken, ValueOrder.of(column.type()));
-                slice.chunks.forEach(chunk -> chunks.add(shared.listed() == 0 ? chunk : chunk.without(column, shared)));
+                List<Chunk> unshared = without(own, column, ValueSet.ofVectors(order, taken));
+                chunks.addAll(
+                        last
+                                ? unshared
+                                : without(
+                                        unshared,
+                                        column,
+                                        ValueSet.ofVectors(order, values).complement()));
             });
-            taken.addAll(slice.values.vectors());
+            taken.addAll(values);
         }
         return chunks;
     }
 
-    /** At least those values of a column that an earlier slice of a child table lacks, without nulls. Null if there are none. */
-    @Nullable
-    ColumnVector valuesNewTo(@Nullable Slice child, Column column) {
-        long earlier = child != null && line.equals(child.parentLine) ? child.batch : -1;
-        List<ColumnVector> vectors = new ArrayList<>(0);
-        for (Chunk chunk : chunks) {
-            if (chunk.recency() > earlier) {
-                Selection selection = chunk.newerThan(earlier);
-                selection.remove(chunk.column(column).nulls());
-                if (!selection.isEmpty()) {
-                    vectors.add(chunk.column(column).take(selection.rows()));
-                    Work.charge(2 * vectors.getLast().retainedBytes());
-                }
-            }
-        }
-        return vectors.isEmpty() ? null : ColumnVector.concat(vectors);
+    private static List<Chunk> without(List<Chunk> chunks, Column column, ValueSet values) {
+        return values.listed() == 0
+                ? chunks
+                : chunks.stream().map(chunk -> chunk.without(column, values)).toList();
     }
 
     /** What some versions of one slice take together. */
@@ -115,12 +118,23 @@ record Slice(
         long bytes = 0;
         for (Slice version : versions) {
             for (Chunk chunk : version.chunks) {
-                bytes += counted.add(chunk.storage()) ? chunk.retainedBytes() : chunk.rows() / Byte.SIZE;
-            }
-            for (SliceValues.Run run : version.values.runs()) {
-                bytes += counted.add(run) ? run.retainedBytes() : 0;
+                if (counted.add(chunk)) {
+                    bytes += counted.add(chunk.storage()) ? chunk.retainedBytes() : chunk.maskBytes();
+                }
             }
         }
         return bytes;
+    }
+
+    long storedBytes() {
+        return chunks.stream().mapToLong(Chunk::storedBytes).sum();
+    }
+
+    /** See {@link Chunk#noteKept}. */
+    void noteKept() {
+        chunks.forEach(Chunk::noteKept);
+        if (values instanceof SliceValues.OfParents parents) {
+            parents.chunks().forEach(Chunk::noteKept);
+        }
     }
 }

@@ -2,7 +2,9 @@ package io.tidewater.scan.slice;
 
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
+import io.tidewater.scan.chunk.ChunkWriter;
 import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.run.Gathering;
 import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.split.Estimates;
@@ -10,6 +12,7 @@ import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
+import io.tidewater.scan.view.TableView;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
@@ -26,6 +29,13 @@ final class SliceMaker {
     private static final int SCANNED_PER_GATHERED = 256;
 
     private static final long MOST_SCANNED = 64_000_000;
+
+    /** How a slice holds its rows. Only in a tenant's own does a row's age say whether an earlier slice had it. */
+    private record Rows(ChunkLayout layout, boolean dated) {
+        Rows(ChunkLayout layout, SliceValues values) {
+            this(layout, values instanceof SliceValues.Listed);
+        }
+    }
 
     private final TablesAtBatch tables;
     private final TableParts parts;
@@ -59,60 +69,77 @@ final class SliceMaker {
 
     /** Null if it passes the limit. */
     @Nullable
-    Slice load(ChunkLayout layout, @Nullable ColumnVector values, @Nullable Slice parent) {
-        SliceValues held = values == null ? SliceValues.NONE : SliceValues.NONE.plus(values, order);
-        List<Chunk> chunks = values == null ? List.of() : rowsOf(values, held, layout);
-        return chunks == null
+    Slice load(ChunkLayout layout, SliceValues values, @Nullable Parents parents) {
+        List<ColumnVector> vectors = values.vectors();
+        var condition = new Predicate.Within(column, ValueSet.ofVectors(order, vectors));
+        int count = condition.values().listed();
+        var rows = new Rows(layout, values);
+        List<Chunk> older = count == 0 ? List.of() : gather(condition, rows, indexFor(layout, count), parents);
+        return older == null
                 ? null
-                : Slice.loaded(layout, chunks, held, tables.batch(), parent, origin.map(String::intern));
+                : Slice.loaded(
+                        layout, changed(older, values, rows, 0), values, count, tables, origin.map(String::intern));
     }
 
     /**
      * Null if it passes the limit.
      *
-     * @param candidates values that it must hold from now on. Their rows may be of any age, as when a parent comes from another tenant.
+     * @param values those that it must hold now. The rows of new ones may be of any age, as when a parent comes from another tenant.
      */
     @Nullable
-    Slice advance(Slice earlier, @Nullable ColumnVector candidates, @Nullable Slice parent) {
-        int firstGroup = changes.groupsThrough(earlier.batch());
-        List<Chunk> chunks = changed(earlier.chunks(), earlier.values(), earlier.layout(), firstGroup);
-        ColumnVector added = candidates == null ? null : earlier.values().lacking(candidates, order);
-        if (added == null || added.size() == 0) {
-            return earlier.advanced(chunks, earlier.values(), tables.batch(), parent);
+    Slice advance(Slice earlier, SliceValues values) {
+        var rows = new Rows(earlier.layout(), values);
+        List<Chunk> chunks = changed(earlier.chunks(), earlier.values(), rows, changes.groupsThrough(earlier.batch()));
+        ColumnVector added = null;
+        if (values instanceof SliceValues.OfParents now && earlier.values() instanceof SliceValues.OfParents before) {
+            List<ColumnVector> candidates = now.newSince(before, earlier.position());
+            added = candidates.isEmpty() ? null : before.lacking(ColumnVector.concat(candidates));
         }
-        List<Chunk> theirs = rowsOf(added, SliceValues.NONE.plus(added, order), earlier.layout());
-        if (theirs == null) {
+        if (added == null || added.size() == 0) {
+            return earlier.advanced(chunks, values, 0, tables);
+        }
+        var condition = new Predicate.Within(column, ValueSet.ofVectors(order, List.of(added)));
+        List<Chunk> older = gather(
+                condition, rows, areInRecentFiles(condition, rows) ? null : indexFor(rows.layout, added.size()), null);
+        if (older == null) {
             return null;
         }
-        chunks.addAll(theirs);
-        return earlier.advanced(chunks, earlier.values().plus(added, order), tables.batch(), parent);
+        // A parent may have been here before.
+        SliceValues.Listed theirs = SliceValues.of(added, order);
+        var sieve = new HashSieve(theirs.hashes());
+        chunks.replaceAll(chunk -> sieve.placesIn(chunk.hashesOfValues(column)).length == 0
+                ? chunk
+                : chunk.without(column, condition.values()));
+        chunks.addAll(changed(older, theirs, rows, 0));
+        return earlier.advanced(chunks, values, added.size(), tables);
     }
 
-    /** The files give the rows from before the changes, and the changes all others. */
-    private @Nullable List<Chunk> rowsOf(ColumnVector values, SliceValues same, ChunkLayout layout) {
-        var condition = new Predicate.Within(column, ValueSet.ofVectors(order, List.of(values)));
-        List<Chunk> older = gather(condition, layout, indexFor(layout, values.size()));
-        return older == null ? null : changed(older, same, layout, 0);
+    /** So it is for new keys that ascend. The caches hold those files, unlike the pages of runs. */
+    private boolean areInRecentFiles(Predicate.Within keys, Rows rows) {
+        TableView view = caches.view(parts.table());
+        return column.id() == parts.table().schema().keyColumnIds().getFirst()
+                && gathering(keys, rows, null, null).rest().slices().stream()
+                        .allMatch(slice -> view.isRecent(slice.part()));
     }
 
-    private @Nullable List<Chunk> gather(Predicate.Within condition, ChunkLayout layout, @Nullable TableIndex index) {
-        var gathering = new Gathering(
-                parts,
-                caches,
-                reading,
-                index,
-                condition,
-                new Predicate.All(List.of(condition)),
-                layout,
-                changes.afterPosition());
+    private @Nullable List<Chunk> gather(
+            Predicate.Within condition, Rows rows, @Nullable TableIndex index, @Nullable Parents parents) {
+        Gathering gathering = gathering(condition, rows, index, parents);
         Split rest = gathering.rest();
         long scanned = Math.min(rest.rows(), (long) Estimates.keysAskedFor(rest) * ParquetWriter.ROW_GROUP_ROWS);
-        if (scanned > Math.min(SCANNED_PER_GATHERED * limit.rows(), MOST_SCANNED)) {
+        if (scanned > Math.min(SCANNED_PER_GATHERED * limit.rows(), MOST_SCANNED) || gathering.awaitsIndex()) {
             return null;
         }
         origin = gathering.describe();
-        List<Chunk> chunks = gathering.read(limit);
-        return gathering.foundIndexDamaged() ? gather(condition, layout, null) : chunks;
+        List<Chunk> chunks = gathering.read(limit, rows.dated);
+        return gathering.foundIndexDamaged() ? gather(condition, rows, null, null) : chunks;
+    }
+
+    private Gathering gathering(
+            Predicate.Within condition, Rows rows, @Nullable TableIndex index, @Nullable Parents parents) {
+        var sought =
+                new Gathering.Sought(index, condition, parents, new Predicate.All(List.of(condition)), rows.layout);
+        return new Gathering(parts, caches, reading, sought, changes.afterPosition());
     }
 
     /** Files are sorted by key, so an index helps a search by key only if it brings the rows of many together. */
@@ -128,11 +155,12 @@ final class SliceMaker {
                 : index;
     }
 
-    private List<Chunk> changed(List<Chunk> before, SliceValues values, ChunkLayout layout, int firstGroup) {
+    private List<Chunk> changed(List<Chunk> before, SliceValues values, Rows rows, int firstGroup) {
         List<Chunk> chunks = new ArrayList<>(before);
         if (firstGroup < endGroup) {
             chunks.replaceAll(chunk -> changes.hideChanged(chunk, firstGroup, endGroup));
-            chunks.addAll(changes.rows(column, values, layout, firstGroup, tables.batch()));
+            chunks.addAll(
+                    changes.rows(column, values, new ChunkWriter(rows.layout, rows.dated), firstGroup, tables.batch()));
         }
         return chunks;
     }

@@ -3,11 +3,13 @@ package io.tidewater.scan.slice;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
+import io.tidewater.base.Work;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.cache.LocalBytes;
+import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.run.ChunkScan;
 import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.run.SplitRunner;
@@ -23,16 +25,17 @@ import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.ColumnType;
-import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
-import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,48 +43,22 @@ import org.jspecify.annotations.Nullable;
  * joined to a request that is. The smallest are settled first, so a child is found by its parent unless its own filter is narrower.
  */
 public final class SliceScans {
-    private static final int MOST_TENANTS = 16;
+    static final int MOST_TENANTS = 16;
     /** A slice of so many rows is filtered as quickly as a better one would be found. */
     private static final int FEW_ROWS = 1024;
 
-    private static final Set<ColumnType.Kind> TIMES =
-            Sets.immutableEnumSet(ColumnType.Kind.DATE, ColumnType.Kind.TIMESTAMP, ColumnType.Kind.TIMESTAMPTZ);
-
-    /** One request, and what has been decided for it. */
-    private static final class Reference {
-        final ScanRequest request;
-        final TableParts parts;
-        final TableSlices table;
-        final ImmutableIntArray needed;
-        final List<Filter> terms = new ArrayList<>();
-        final List<KeptSlice> places = new ArrayList<>(1);
-        final List<Slice> slices = new ArrayList<>(1);
-        /** The term that names its tenants, and about how many rows they have. */
-        Filter.@Nullable In search;
-
-        long searchRows = Long.MAX_VALUE;
-
-        List<Value> tenants = List.of();
-        boolean settled;
-
-        @Nullable
-        ChunkScan scan;
-
-        Reference(ScanRequest request, TableParts parts, TableSlices table, ImmutableIntArray needed) {
-            this.request = request;
-            this.needed = needed;
-            this.parts = parts;
-            this.table = table;
-        }
-    }
-
     /** A way to read a request: by its own search, or else as the child of another. */
     private record Way(Reference reference, @Nullable SemiJoin join, long rows) {}
+
+    /** A parent's slice, and its column that a child's refers to. */
+    private record Above(KeptSlice place, Slice slice, Column column) {}
 
     private final TablesAtBatch tables;
     private final TableCaches caches;
     private final Reading reading;
     private final @Nullable Reference[] references;
+    private final List<KeptSlice> placesRead = new ArrayList<>();
+    private final List<Runnable> afterwards = new ArrayList<>(0);
 
     private SliceScans(TablesAtBatch tables, TableCaches caches, Reading reading, int count) {
         this.tables = tables;
@@ -107,12 +84,30 @@ public final class SliceScans {
                 needed.add(neededColumns(requests, i));
                 statement.references[i] = statement.describe(requests.get(i), parts.get(i), needed.get(i));
             }
-            reading.beforeNextWait(statement::fetchAhead);
-            for (Way way; (way = statement.cheapest()) != null; ) {
-                statement.read(way);
+            try {
+                return statement.open(requests, parts, needed);
+            } catch (LocalBytes.Lost _) {
+                statement.placesRead.forEach(KeptSlice::drop);
+                return StatementScans.open(
+                        requests, parts, needed, _ -> null, _ -> OptionalInt.empty(), caches, reading);
             }
-            return StatementScans.open(requests, parts, needed, statement::scanOf, caches, reading);
         });
+    }
+
+    private List<Scan> open(List<ScanRequest> requests, List<TableParts> parts, List<ImmutableIntArray> needed) {
+        reading.beforeNextWait(this::fetchAhead);
+        for (Way way; (way = cheapest()) != null; ) {
+            read(way);
+        }
+        List<Scan> scans = StatementScans.open(
+                requests, parts, needed, this::scanOf, UnservedSearches.note(references), caches, reading);
+        for (Scan scan : scans) {
+            if (scan instanceof ChunkScan held) {
+                held.holdOutputs();
+            }
+        }
+        afterwards.forEach(Runnable::run);
+        return scans;
     }
 
     private @Nullable ChunkScan scanOf(int index) {
@@ -129,7 +124,9 @@ public final class SliceScans {
             return null;
         }
         var reference = new Reference(request, parts, table, needed);
-        addTerms(request.filter(), reference.terms);
+        if (!reference.isServed()) {
+            return null;
+        }
 
         for (Filter term : reference.terms) {
             if (term instanceof Filter.In in) {
@@ -147,16 +144,6 @@ public final class SliceScans {
         if (rows < reference.searchRows) {
             reference.search = search;
             reference.searchRows = rows;
-        }
-    }
-
-    private static void addTerms(Filter filter, List<Filter> terms) {
-        if (filter instanceof Filter.And(List<Filter> inner)) {
-            for (Filter term : inner) {
-                addTerms(term, terms);
-            }
-        } else {
-            terms.add(filter);
         }
     }
 
@@ -212,9 +199,7 @@ public final class SliceScans {
                 cheapest = way;
             }
         }
-        if (cheapest == null) {
-            noteOtherSearches();
-        }
+
         return cheapest;
     }
 
@@ -308,40 +293,114 @@ public final class SliceScans {
 
     private void readTenants(Reference reference, Filter.In search) {
         SearchedColumn column = requireNonNull(reference.table.by(search.columnId()));
-        noteSearch(reference, column);
+        reference.noteSearch(column);
         reference.tenants = search.values();
         for (Value tenant : search.values().size() == 1 ? search.values() : ImmutableSet.copyOf(search.values())) {
             KeptSlice place = column.of(tenant);
-            add(reference, place, place.read(tables, reference.needed, null, () -> 0, reading));
+            add(
+                    reference,
+                    place,
+                    readTenant(place, reference.needed, () -> reference.hasKeyRange() ? Long.MAX_VALUE : 0));
         }
-        if (reference.slices.size() == reference.places.size()) {
+        if (reference.slices.size() == reference.places.size() && reference.isServed()) {
             reference.terms.removeIf(search::equals);
-            reference.scan = scanOf(reference, column);
+            ChunkScan scan = scanOf(reference, column, Predicate.All.TRUE);
+            TopN topN = reference.request.topN();
+            reference.scan = topN == null ? scan : scan.best(topN, reference.column(topN.columnId()));
         }
+    }
+
+    private @Nullable Slice readTenant(KeptSlice place, ImmutableIntArray needed, LongSupplier expectedRows) {
+        boolean cold = !place.isSettled();
+        placesRead.add(place);
+        Slice slice = place.read(tables, needed, null, expectedRows, reading);
+        if (cold && slice != null && slice.origin().isPresent()) {
+            afterwards.add(() -> new TenantLoader(
+                            caches.slices(), tables, place.descent().searched())
+                    .loadOthersSoon(place.tenant()));
+        }
+        return slice;
     }
 
     private void readChildren(Reference reference, SemiJoin join, Reference parent) {
         SearchedColumn column = requireNonNull(reference.table.by(join.columnId()));
-        Column parentColumn = parent.parts.table().column(join.otherColumnId());
+        Column parentColumn = parent.column(join.otherColumnId());
+        ChunkScan parents = requireNonNull(parent.scan);
         reference.tenants = parent.tenants;
         column.noteUsed(reference.needed);
+        column.noteSearchUnder(
+                () -> new Descent(column, parent.places.getFirst().descent(), parentColumn.id()).ancestors());
+        Above standIn = standInFor(parent, parentColumn, reference, column);
+        long parentRows = 0;
         for (int i = 0; i < parent.places.size(); i++) {
-            KeptSlice place = parent.places.get(i).child(column, parentColumn);
-            column.noteSearchUnder(requireNonNull(place.parent()));
-            Slice above = parent.slices.get(i);
+            Above above =
+                    standIn != null ? standIn : new Above(parent.places.get(i), parent.slices.get(i), parentColumn);
+            KeptSlice place = above.place.child(column, above.column);
+            placesRead.add(place);
             add(
                     reference,
                     place,
                     place.read(
                             tables,
                             reference.needed,
-                            above,
-                            () -> expectedChildren(reference, parent, above),
+                            above.slice,
+                            () -> expectedChildren(reference, parent, above.slice),
                             reading));
+            parentRows += above.slice.rows();
         }
-        if (reference.slices.size() == reference.places.size()) {
-            reference.scan = scanOf(reference, column);
+        if (reference.slices.size() == reference.places.size() && reference.isServed()) {
+            // Its own filter need not then meet the chunks that lie outside the parents' window.
+            boolean narrows =
+                    !reference.terms.isEmpty() && parentRows > FEW_ROWS && 2 * parents.estimatedRows() < parentRows;
+            Optional<ValueSet> values = narrows ? parents.values(parentColumn) : Optional.empty();
+            reference.scan = scanOf(
+                    reference,
+                    column,
+                    values.<Predicate>map(set -> new Predicate.Within(column.column(), set))
+                            .orElse(Predicate.All.TRUE));
         }
+    }
+
+    /**
+     * A child's runs place it under one parent, as an order's lines under orders. If a query reaches it from another, such as the
+     * orders' invoices, the same slice serves as long as that tenant's orders have all the values. Null otherwise.
+     */
+    private @Nullable Above standInFor(Reference parent, Column parentColumn, Reference child, SearchedColumn column) {
+        Ancestor placed = column.onlyAncestor();
+        if (placed == null || placed.tableId() == parent.request.tableId() || parent.places.size() != 1) {
+            return null;
+        }
+        KeptSlice own = parent.places.getFirst();
+        SearchedColumn tenants = caches.slices().searched(tables, placed.tableId(), placed.nextColumnId());
+        Column join = tenants == null
+                ? null
+                : tables.parts(placed.tableId())
+                        .table()
+                        .schema()
+                        .column(placed.joinColumnId())
+                        .orElse(null);
+        if (tenants == null
+                || join == null
+                || own.childIfKept(column, parentColumn) != null
+                || !own.descent().top().namesTenantsOf(tenants.column())
+                || !StatementScans.compareAlike(
+                        join.type(), child.column(column.column().id()).type())) {
+            return null;
+        }
+        var needed = ImmutableIntArray.of(join.id());
+        tenants.table().noteInUse();
+        tenants.noteUsed(needed);
+        KeptSlice place = tenants.of(own.tenant());
+        Slice slice = readTenant(place, needed, () -> 0);
+        List<ColumnVector> values = requireNonNull(parent.scan).vectors(parentColumn);
+        return slice != null
+                        && tenants.table()
+                                .serves(tables.parts(placed.tableId()).table().schema(), needed)
+                        && Work.briefly(() -> Work.ifAffordable(
+                                        () -> new SliceValues.OfParents(slice.chunks(), join).hasAll(values)))
+                                .orElse(false)
+                ? new Above(place, slice, join)
+                : null;
     }
 
     private static void add(Reference reference, KeptSlice place, @Nullable Slice slice) {
@@ -351,7 +410,7 @@ public final class SliceScans {
         }
     }
 
-    private ChunkScan scanOf(Reference reference, SearchedColumn column) {
+    private ChunkScan scanOf(Reference reference, SearchedColumn column, Predicate narrowing) {
         TableAt table = reference.parts.table();
         List<Column> output = new ArrayList<>(reference.request.columnIds().size());
         for (int id : reference.request.columnIds()) {
@@ -362,58 +421,23 @@ public final class SliceScans {
                 Slice.union(reference.slices, column.column()),
                 reference.terms.isEmpty()
                         ? Predicate.All.TRUE
-                        : Predicate.of(new Filter.And(reference.terms), table::column),
+                        : Predicate.All.of(
+                                Stream.of(Predicate.of(new Filter.And(reference.terms), table::column), narrowing)),
                 output,
                 new ChunkScan.Source(
                         reference.tenants,
+                        reference.slices.size() == 1 && first.values() instanceof SliceValues.Listed
+                                ? new ChunkScan.Tenant(column.column(), reference.tenants.getFirst())
+                                : null,
                         () -> reference
                                 .parts
                                 .allSkipped()
                                 .through(first.origin()
                                         .map(index -> index + ", kept as a slice")
-                                        .orElse("slice by " + column.column().name()))),
-                reading.cancellation());
-    }
-
-    /** Searches that no slice has served may still be worth an index, unless they are by key. */
-    private void noteOtherSearches() {
-        for (Reference reference : references) {
-            if (reference == null || reference.settled) {
-                continue;
-            }
-            int keyId = reference.table.schema().keyColumnIds().getFirst();
-            List<SearchedColumn> columns = new ArrayList<>(0);
-            for (Filter term : reference.terms) {
-                if (term instanceof Filter.In in && in.values().size() <= MOST_TENANTS) {
-                    reference.table.noteInUse();
-                    if (in.columnId() == keyId) {
-                        columns.clear();
-                        break;
-                    }
-                    Optional.ofNullable(reference.table.by(in.columnId())).ifPresent(columns::add);
-                }
-            }
-            for (SearchedColumn column : columns) {
-
-                noteSearch(reference, column);
-            }
-        }
-    }
-
-    private static void noteSearch(Reference reference, SearchedColumn column) {
-        column.noteSearch();
-        column.noteUsed(reference.needed);
-        for (Filter term : reference.terms) {
-            if (term instanceof Filter.Range range
-                    && TIMES.contains(reference
-                            .parts
-                            .table()
-                            .column(range.columnId())
-                            .type()
-                            .kind())) {
-                column.noteWindow(range.columnId());
-            }
-        }
+                                        .orElse("slice by "
+                                                + table.column(column.column().id())
+                                                        .name()))),
+                reading);
     }
 
     /** Starts to fetch the tenant's pages of every table that is still to be read, so that the statement waits for them together. */
@@ -423,14 +447,41 @@ public final class SliceScans {
                 continue;
             }
             if (reference.search != null) {
-                fetchAhead(reference, reference.search.columnId(), reference.search.values(), false);
+                SearchedColumn column = requireNonNull(reference.table.by(reference.search.columnId()));
+                fetchAhead(
+                        reference, column.column().id(), coldAmong(reference.search.values(), column::ifKept), false);
             } else {
                 for (SemiJoin join : reference.request.semiJoins()) {
-                    fetchAhead(reference, join.columnId(), tenantsAbove(join, references.length), true);
+                    fetchAhead(
+                            reference,
+                            join.columnId(),
+                            coldAmong(
+                                    tenantsAbove(join, references.length),
+                                    tenant -> placeIfKept(reference, join, tenant)),
+                            true);
                 }
                 new SplitRunner(caches).prefetchKeys(SplitPlanner.plan(reference.parts, reference.request));
             }
         }
+    }
+
+    private static List<Value> coldAmong(List<Value> tenants, Function<Value, @Nullable KeptSlice> places) {
+        return tenants.stream()
+                .filter(tenant -> Optional.ofNullable(places.apply(tenant))
+                        .filter(KeptSlice::isSettled)
+                        .isEmpty())
+                .toList();
+    }
+
+    private @Nullable KeptSlice placeIfKept(Reference child, SemiJoin join, Value tenant) {
+        Reference parent = references[join.otherScan()];
+        SearchedColumn column = child.table.by(join.columnId());
+        if (parent == null || parent.search == null || column == null) {
+            return null;
+        }
+        KeptSlice above =
+                requireNonNull(parent.table.by(parent.search.columnId())).ifKept(tenant);
+        return above == null ? null : above.childIfKept(column, parent.column(join.otherColumnId()));
     }
 
     private List<Value> tenantsAbove(SemiJoin join, int depth) {
@@ -447,13 +498,8 @@ public final class SliceScans {
         SearchedColumn column = reference.table.by(columnId);
         TableIndex index = column == null ? null : column.index(reference.parts, reference.needed);
         if (index != null && index.definition().isChild() == asChild) {
-            TableSchema schema = reference.table.schema();
-            List<IndexRun> runs = caches.of(schema.id())
-                    .coverage(reference.parts, index, reference.table.overlay().afterPosition())
-                    .runs();
             for (Value tenant : tenants) {
-                caches.storage()
-                        .readAhead(() -> caches.indexReader().fetchTenant(schema, index.definition(), runs, tenant));
+                caches.storage().readSoon(() -> requireNonNull(column).fetchTenant(reference.parts, index, tenant));
             }
         }
     }

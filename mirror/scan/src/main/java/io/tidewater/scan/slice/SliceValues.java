@@ -1,96 +1,137 @@
 package io.tidewater.scan.slice;
 
-import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
+import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The values whose rows a slice holds: a tenant, or the join values of a tenant's rows in the parent table. It is immutable. */
-record SliceValues(List<Run> runs) {
-    static final SliceValues NONE = new SliceValues(List.of());
-
-    private static final int FEW_VALUES = 96;
-
-    /** @param hashes one for each value */
-    record Run(DecodedColumn values, int[] hashes) {
-        long retainedBytes() {
-            return 64 + values.retainedBytes() + (long) Integer.BYTES * hashes.length;
-        }
-    }
-
-    /** With more values, none of them null. Runs are merged so that they stay few. */
-    SliceValues plus(ColumnVector added, ValueOrder order) {
-        List<Run> longer = new ArrayList<>(runs);
-        ColumnVector last = added;
-        while (!longer.isEmpty() && longer.getLast().hashes.length <= Math.max(FEW_VALUES, 2 * last.size())) {
-            last = ColumnVector.concat(List.of(longer.removeLast().values.vector(), last));
-        }
-        // A dictionary would be the parent's, and keep all of that alive.
-        last = last instanceof BytesVector strings ? strings.flatten() : last;
-        DecodedColumn values =
-                last.size() > FEW_VALUES ? DecodedColumn.of(last, order) : DecodedColumn.forOneUse(last, order);
-        longer.add(new Run(values, values.hashes()));
-        return new SliceValues(List.copyOf(longer));
-    }
-
-    /** Those of the candidates that it lacks. */
-    ColumnVector lacking(ColumnVector candidates, ValueOrder order) {
-        if (runs.isEmpty()) {
-            return candidates;
-        }
-        Selection selection = Selection.all(candidates.size());
-        DecodedColumn.forOneUse(candidates, order)
-                .retain(among(List.of(candidates), order).complement(), selection);
-        return candidates.take(selection.rows());
-    }
-
-    /** Those of the candidates that it has. */
-    ValueSet among(List<ColumnVector> candidates, ValueOrder order) {
-        ValueSet sought = ValueSet.ofVectors(order, candidates);
-        List<ColumnVector> known = new ArrayList<>();
-        for (Run run : runs) {
-            Selection selection = Selection.all(run.hashes.length);
-            run.values.retain(sought, selection);
-            known.add(run.values.take(selection.rows()));
-        }
-        return ValueSet.ofVectors(order, known);
-    }
-
+/** The values for which a slice holds all rows. */
+sealed interface SliceValues {
     /** Marks the groups of a range that may hold any of its values, and returns those values, or null if there are none. */
     @Nullable
-    ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups) {
-        List<ColumnVector> found = new ArrayList<>(0);
-        for (Run run : runs) {
-            var places = new BitSet(0);
-            index.search(run.hashes, firstGroup, endGroup, (place, group) -> {
-                places.set(place);
-                groups.set(group);
-            });
-            if (!places.isEmpty()) {
-                found.add(run.values.take(places.stream().toArray()));
+    ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups);
+
+    /** Without nulls. A value may come more than once. */
+    List<ColumnVector> vectors();
+
+    static Listed of(ColumnVector values, ValueOrder order) {
+        return new Listed(values, DecodedColumn.forOneUse(values, order).hashes());
+    }
+
+    private static @Nullable ValueSet setOf(List<ColumnVector> found, Column column) {
+        return found.isEmpty() ? null : ValueSet.ofVectors(ValueOrder.of(column.type()), found);
+    }
+
+    /** A tenant, or some parents' values. */
+    record Listed(ColumnVector values, int[] hashes) implements SliceValues {
+        @Override
+        public @Nullable ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups) {
+            int[] places = index.search(hashes, firstGroup, endGroup, groups);
+            return setOf(places.length == 0 ? List.of() : List.of(values.take(places)), index.column());
+        }
+
+        @Override
+        public List<ColumnVector> vectors() {
+            return List.of(values);
+        }
+    }
+
+    /** Those of a column in the live rows of the parent's slice, whose chunks it shares. Only their hashes need be in memory. */
+    record OfParents(List<Chunk> chunks, Column column) implements SliceValues {
+        @Override
+        public @Nullable ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups) {
+            List<ColumnVector> found = new ArrayList<>(0);
+            for (Chunk chunk : chunks) {
+                int[] rows = index.search(chunk.hashes(column), firstGroup, endGroup, groups);
+                if (rows.length > 0) {
+                    Selection selection = Selection.of(rows, chunk.rows());
+                    selection.retain(chunk.live());
+                    add(chunk, selection, found);
+                }
+            }
+            return setOf(found, column);
+        }
+
+        @Override
+        public List<ColumnVector> vectors() {
+            return select(Chunk::live);
+        }
+
+        /** At least those of the rows that were written after the position. */
+        List<ColumnVector> writtenAfter(long position) {
+            return select(chunk -> chunk.writtenAfter(position));
+        }
+
+        /** At least those that the same parent's slice lacked at an earlier position. */
+        @SuppressWarnings("ReferenceEquality") // What has not changed is shared.
+        List<ColumnVector> newSince(OfParents earlier, long position) {
+            List<ColumnVector> found = new ArrayList<>(0);
+            if (chunks != earlier.chunks) {
+                var known = new IdentityHashMap<Object, Chunk>(earlier.chunks.size());
+                earlier.chunks.forEach(chunk -> known.put(chunk.storage(), chunk));
+                for (Chunk chunk : chunks) {
+                    Chunk same = known.get(chunk.storage());
+                    if (same != chunk) {
+                        add(chunk, same == null ? chunk.writtenAfter(position) : chunk.liveUnlikeIn(same), found);
+                    }
+                }
+            }
+            return found;
+        }
+
+        boolean hasAll(List<ColumnVector> candidates) {
+            return candidates.isEmpty()
+                    || lacking(ColumnVector.concat(List.copyOf(candidates))).size() == 0;
+        }
+
+        /** Those of the candidates that are neither null nor among its values. */
+        ColumnVector lacking(ColumnVector candidates) {
+            ValueOrder order = ValueOrder.of(column.type());
+            DecodedColumn sought = DecodedColumn.forOneUse(candidates, order);
+            var sieve = new HashSieve(sought.hashes());
+            List<ColumnVector> alike = new ArrayList<>(0);
+            for (Chunk chunk : chunks) {
+                int[] rows = sieve.placesIn(chunk.hashes(column));
+                if (rows.length > 0) {
+                    Selection selection = Selection.of(rows, chunk.rows());
+                    selection.retain(chunk.live());
+                    add(chunk, selection, alike);
+                }
+            }
+            Selection selection = Selection.all(candidates.size());
+            selection.remove(candidates.nulls());
+            if (!alike.isEmpty()) {
+                sought.retain(ValueSet.ofVectors(order, alike).complement(), selection);
+            }
+            return candidates.take(selection.rows());
+        }
+
+        private List<ColumnVector> select(Function<Chunk, Selection> rows) {
+            List<ColumnVector> found = new ArrayList<>();
+            chunks.forEach(chunk -> add(chunk, rows.apply(chunk), found));
+            return found;
+        }
+
+        private void add(Chunk chunk, Selection selection, List<ColumnVector> found) {
+            if (selection.isEmpty()) {
+                return;
+            }
+            DecodedColumn values = chunk.column(column);
+            selection.remove(values.nulls());
+            if (!selection.isEmpty()) {
+                found.add(values.take(selection.rows()));
+                Work.charge(2 * found.getLast().retainedBytes());
             }
         }
-        return found.isEmpty()
-                ? null
-                : ValueSet.ofVectors(ValueOrder.of(index.column().type()), found);
-    }
-
-    List<ColumnVector> vectors() {
-        return Lists.transform(runs, run -> run.values.vector());
-    }
-
-    long size() {
-        long size = 0;
-        for (Run run : runs) {
-            size += run.hashes.length;
-        }
-        return size;
     }
 }

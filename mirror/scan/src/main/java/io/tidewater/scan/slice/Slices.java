@@ -1,12 +1,14 @@
 package io.tidewater.scan.slice;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
+import io.tidewater.scan.cache.Errands;
+import io.tidewater.scan.cache.LocalBytes;
 import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
-import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
@@ -24,38 +26,70 @@ import org.jspecify.annotations.Nullable;
 public final class Slices {
     /** How often {@link #keepUp} does its work. */
     private static final Duration ROUND = Duration.ofSeconds(5);
-    /** How long overlays hold a change. By then its file has been applied and has its runs. */
-    private static final Duration REACH = Duration.ofSeconds(30);
+    /** How long overlays hold a change that has been compacted. By then its file has been applied and has its runs. */
+    private static final Duration REACH = Duration.ofSeconds(20);
     /** Ten minutes. */
-    private static final int MOST_IDLE_ROUNDS = 120;
+    static final int MOST_IDLE_ROUNDS = 120;
+
+    /** They mostly wait for the store. */
+    private static final int MOST_LOADS_AHEAD = 16;
 
     private record Mark(long nanos, long batch, long position) {}
 
     private final TableCaches caches;
     private final Map<Integer, TableSlices> tables = new ConcurrentHashMap<>();
     private final AtomicLong overlayBytes = new AtomicLong();
+    private final AtomicLong loads = new AtomicLong();
+    private final Errands loadsAhead;
     /** What was served at each of the last rounds. */
     private final Deque<Mark> marks = new ArrayDeque<>();
 
     public Slices(TableCaches caches) {
         this.caches = caches;
+        loadsAhead = new Errands(caches.storage().environment().io(), MOST_LOADS_AHEAD, 16 * MOST_LOADS_AHEAD);
     }
 
-    /** Null for a snapshot from before the table's columns last changed. */
-    @Nullable
+    /** It may not {@linkplain TableSlices#serves serve} a snapshot from before the table's columns last changed. */
     TableSlices of(TableAt table) {
         TableSlices known = tables.get(table.schema().id());
-        return known != null && known.fits(table.schema()) ? known : replace(table);
+        return known != null && known.lastsUntil(table) ? known : replace(table);
     }
 
-    private synchronized @Nullable TableSlices replace(TableAt table) {
+    /** Null if no slice can be made by the column. */
+    @Nullable
+    SearchedColumn searched(TablesAtBatch at, int tableId, int columnId) {
+        if (!at.has(tableId)) {
+            return null;
+        }
+        TableAt table = at.parts(tableId).table();
+        return table.wholeBatch() && of(table).serves(table.schema(), ImmutableIntArray.of(columnId))
+                ? of(table).by(columnId)
+                : null;
+    }
+
+    public Tenants tenants(TablesAtBatch at, int tableId, int columnId) {
+        SearchedColumn named = searched(at, tableId, columnId);
+        return named == null ? Tenants.NONE : new TenantLoader(this, at, named);
+    }
+
+    void loadSoon(Runnable load) {
+        loadsAhead.offer(load);
+    }
+
+    void noteLoaded() {
+        loads.incrementAndGet();
+    }
+
+    /** How many slices have been read from runs or files. */
+    public long loads() {
+        return loads.get();
+    }
+
+    private synchronized TableSlices replace(TableAt table) {
         TableSlices known = tables.get(table.schema().id());
         if (known != null) {
-            if (known.fits(table.schema())) {
+            if (known.lastsUntil(table)) {
                 return known;
-            }
-            if (table.batch() <= known.firstBatch()) {
-                return null;
             }
             known.release();
         }
@@ -77,8 +111,8 @@ public final class Slices {
     public void noteDemand(TablesAtBatch served) {
         for (TableSlices table : tables.values()) {
             if (table.isOf(served)) {
-                TableParts parts = served.parts(table.schema().id());
-                table.searchedColumns().forEach(column -> column.noteDemand(parts, caches.indexDemand()));
+
+                table.searchedColumns().forEach(column -> column.noteDemand(served, caches.indexDemand()));
             }
         }
     }
@@ -96,22 +130,31 @@ public final class Slices {
             return;
         }
         TablesAtBatch start = served.get();
-        marks.add(new Mark(now, start.batch(), start.position().value()));
+        // While there is room, what is not compacted stays, since a scan would meet each of its many segments. No new
+        // file
+        // then has changes from both sides of an overlay's start.
+        marks.add(
+                crowded
+                        ? new Mark(now, start.batch(), start.position().value())
+                        : new Mark(
+                                now,
+                                start.compactedBatch(),
+                                start.compactedPosition().value()));
         long reach =
                 crowded ? 0 : Comparators.min(REACH, retention.dividedBy(2)).toNanos();
         Mark oldest = new Mark(now, 0, 0);
-        // While there is room, what is not compacted stays, since a scan would meet each of its many segments.
-        long last = crowded ? Long.MAX_VALUE : start.compactedBatch();
-        while (marks.size() > 1 && now - marks.getFirst().nanos >= reach && marks.getFirst().batch <= last) {
+        while (marks.size() > 1 && now - marks.getFirst().nanos >= reach) {
             oldest = marks.removeFirst();
         }
         for (TableSlices table : tables.values()) {
             for (SearchedColumn column : table.searchedColumns()) {
+                column.noteRound();
                 for (KeptSlice slice : column.slices()) {
                     keepUp(slice, served.get(), oldest.batch);
                 }
             }
         }
+        caches.chunkStore().sweep();
         for (TableSlices table : List.copyOf(tables.values())) {
             int idleRounds = table.idleRounds();
             if (idleRounds > MOST_IDLE_ROUNDS) {
@@ -127,8 +170,8 @@ public final class Slices {
 
     private void keepUp(KeptSlice slice, TablesAtBatch served, long batch) {
         try {
-            slice.keepUp(served, batch, MOST_IDLE_ROUNDS, new Reading(caches.storage(), Cancellation.NONE));
-        } catch (MissingFileException | CorruptDataException | ReadException _) {
+            slice.keepUp(served, batch, new Reading(caches.storage(), Cancellation.NONE));
+        } catch (MissingFileException | CorruptDataException | ReadException | LocalBytes.Lost _) {
             // If that matters, the next query for this tenant will meet it and say so.
             slice.drop();
         }

@@ -1,29 +1,31 @@
 package io.tidewater.scan.slice;
 
+import com.google.common.primitives.ImmutableIntArray;
+import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.ValueOrder;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The slices and the overlay of one table, for as long as its columns stay as they are. */
+/** The slices and the overlay of one table, for as long as the columns that they hold stay as they are. */
 final class TableSlices {
     private record Size(long batch, long rows) {}
 
-    private final TableSchema schema;
-    private final long firstBatch;
     private final TableCaches caches;
     private final Overlay overlay;
     private final boolean hashesKeys;
-    private final AtomicReferenceArray<@Nullable SearchedColumn> searched;
-    /** The last schema that was found to have the same columns. */
-    private volatile TableSchema alike;
+    private final Map<Integer, SearchedColumn> searched = new ConcurrentHashMap<>();
+    /** The newest that it has met. */
+    private volatile TableSchema schema;
+
+    private volatile long schemaBatch;
 
     private volatile Size size = new Size(-1, 0);
     private volatile boolean released;
@@ -32,12 +34,11 @@ final class TableSlices {
 
     TableSlices(TableSchema schema, long firstBatch, TableCaches caches, AtomicLong overlayBytes) {
         this.schema = schema;
-        this.firstBatch = firstBatch;
+        schemaBatch = firstBatch;
         this.caches = caches;
-        alike = schema;
+
         overlay = new Overlay(schema, caches, overlayBytes);
         hashesKeys = isHashed(schema.keyColumns().getFirst());
-        searched = new AtomicReferenceArray<>(schema.columns().size());
     }
 
     /** The two zeros of a float are equal, and their hashes are not. */
@@ -49,10 +50,6 @@ final class TableSlices {
         return schema;
     }
 
-    long firstBatch() {
-        return firstBatch;
-    }
-
     TableCaches caches() {
         return caches;
     }
@@ -61,43 +58,66 @@ final class TableSlices {
         return overlay;
     }
 
+    /** False if by then a column that its slices hold has changed or gone. Otherwise it takes a newer schema for its own. */
     @SuppressWarnings("ReferenceEquality") // Snapshots share a schema until it changes.
-    boolean fits(TableSchema other) {
-        if (other == alike) {
+    boolean lastsUntil(TableAt table) {
+        return table.schema() == schema || table.batch() < schemaBatch || adopt(table);
+    }
+
+    private synchronized boolean adopt(TableAt table) {
+        if (table.batch() < schemaBatch) {
             return true;
         }
-        boolean same =
-                other.columns().equals(schema.columns()) && other.keyColumnIds().equals(schema.keyColumnIds());
-        if (same) {
-            alike = other;
+        boolean lasts = serves(table.schema(), ImmutableIntArray.of())
+                && searched.values().stream().allMatch(column -> serves(table.schema(), column.used()));
+        if (lasts) {
+            schema = table.schema();
+            schemaBatch = table.batch();
         }
-        return same;
+        return lasts;
+    }
+
+    /** Whether the key and these columns are the same in the other schema, whatever their names. */
+    @SuppressWarnings("ReferenceEquality") // Snapshots share a schema until it changes.
+    boolean serves(TableSchema other, ImmutableIntArray columnIds) {
+        TableSchema own = schema;
+        return other == own
+                || (other.keyColumnIds().equals(own.keyColumnIds())
+                        && Stream.concat(own.keyColumnIds().stream(), columnIds.asList().stream())
+                                .allMatch(id -> own.column(id).isPresent()
+                                        && own.column(id)
+                                                .map(TableSlices::nameless)
+                                                .equals(other.column(id).map(TableSlices::nameless))));
+    }
+
+    private static Column nameless(Column column) {
+        return new Column(column.id(), "", column.type(), true, column.initialDefault(), column.attributes());
     }
 
     boolean isOf(TablesAtBatch tables) {
-        return !released
-                && tables.has(schema.id())
-                && fits(tables.parts(schema.id()).table().schema());
+        if (released || !tables.has(schema.id())) {
+            return false;
+        }
+        TableAt table = tables.parts(schema.id()).table();
+        return lastsUntil(table) && serves(table.schema(), ImmutableIntArray.of());
     }
 
     /** Null if no slice can be made by the column. */
     @Nullable
     SearchedColumn by(int columnId) {
-        int place = schema.indexOf(columnId);
-        SearchedColumn known = searched.get(place);
-        if (known == null && hashesKeys && isHashed(schema.columns().get(place))) {
-            searched.compareAndSet(
-                    place, null, new SearchedColumn(this, schema.columns().get(place)));
-            return searched.get(place);
-        }
-        return known;
+        SearchedColumn known = searched.get(columnId);
+        return known != null || !hashesKeys ? known : add(columnId);
+    }
+
+    private synchronized @Nullable SearchedColumn add(int columnId) {
+        return schema.column(columnId)
+                .filter(TableSlices::isHashed)
+                .map(column -> searched.computeIfAbsent(columnId, _ -> new SearchedColumn(this, column)))
+                .orElse(null);
     }
 
     List<SearchedColumn> searchedColumns() {
-        return IntStream.range(0, searched.length())
-                .mapToObj(searched::get)
-                .filter(Objects::nonNull)
-                .toList();
+        return List.copyOf(searched.values());
     }
 
     /** About how many rows the table has. */

@@ -2,6 +2,8 @@ package io.tidewater.scan.slice;
 
 import io.tidewater.base.Position;
 import io.tidewater.scan.split.TableParts;
+import io.tidewater.table.state.TableState;
+import java.util.List;
 
 /** All tables at the end of one batch. */
 public interface TablesAtBatch {
@@ -12,7 +14,13 @@ public interface TablesAtBatch {
     /** The last batch whose segments apply has merged. */
     long compactedBatch();
 
+    /** Where that batch ends. */
+    Position compactedPosition();
+
     boolean has(int tableId);
+
+    /** Those of its version that have an index. */
+    List<TableState> indexedTables();
 
     TableParts parts(int tableId);
 

@@ -10,6 +10,7 @@ import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.slice.SliceScans;
 import io.tidewater.scan.slice.TablesAtBatch;
+import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.split.PageChoice;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
@@ -66,6 +67,9 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     private final Set<Integer> whole = ConcurrentHashMap.newKeySet();
 
     private final Supplier<Map<Integer, TableState>> foreseen = Suppliers.memoize(this::foresee);
+    private final Supplier<List<TableState>> indexed = Suppliers.memoize(() -> state().tables().values().stream()
+            .filter(table -> !table.indexes().isEmpty())
+            .toList());
 
     /** A table's feed at this position: some steps, and those of the spans that follow them. */
     private record FeedAt(Feed start, Iterable<Span> rest) {}
@@ -200,6 +204,21 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     @Override
+    public Position compactedPosition() {
+        return version.compacted().position();
+    }
+
+    @Override
+    public List<TableState> indexedTables() {
+        return indexed.get();
+    }
+
+    @Override
+    public Tenants tenants(int tableId, int columnId) {
+        return caches.slices().tenants(this, tableId, columnId);
+    }
+
+    @Override
     public long plainlyPendingAfter(int tableId) {
         long after = compactedBatch();
         for (Span span : spans) {
@@ -266,6 +285,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     /** Frees what is cached of files that this snapshot does not have. */
     public void sweepCaches() {
         caches.sweep(this::has, id -> parts(id).all());
+        caches.sweepDeletes(version);
         caches.indexReader()
                 .sweep(version.tables().values().stream()
                         .flatMap(table -> table.indexes().values().stream())

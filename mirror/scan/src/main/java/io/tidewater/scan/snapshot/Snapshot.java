@@ -5,6 +5,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
@@ -48,6 +49,11 @@ public interface Snapshot {
      */
     default Object definition(int tableId) {
         return tables();
+    }
+
+    /** What this node holds of the tenants that a column names. */
+    default Tenants tenants(int tableId, int columnId) {
+        return Tenants.NONE;
     }
 
     /** The split that yields the rows which pass a request's filter. Planning it reads nothing but a feed's pages. */

@@ -14,7 +14,7 @@ public interface Statistics {
 
     int rows();
 
-    /** About the position of the newest row. It guides warming, and never decides an answer. */
+    /** Of files, a position by which all their rows had been written. */
     long recency();
 
     ColumnStats stats(Column column);

@@ -42,7 +42,7 @@ public final class TableCache {
     /** A table is kept warm for this long after its last query. */
     private static final long IN_USE_NANOS = Duration.ofMinutes(10).toNanos();
 
-    private static final int COVERAGES_KEPT = 8;
+    private static final int COVERAGES_KEPT = 24;
     private static final long LOOKUPS_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long FEED_IN_USE_NANOS = Duration.ofMinutes(1).toNanos();
 

@@ -2,17 +2,21 @@ package io.tidewater.scan.view;
 
 import com.google.common.collect.Iterables;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.chunk.ChunkStore;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.IndexReader;
 import io.tidewater.scan.slice.Slices;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.MirrorState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The caches of the tables that queries have used lately. Any other table costs this node nothing but its metadata. */
@@ -22,6 +26,7 @@ public final class TableCaches {
     private final DeleteVectors vectors;
     private final IndexReader indexReader;
     private final IndexDemand indexDemand;
+    private final ChunkStore chunkStore;
     private final Slices slices;
     private final Map<Integer, TableCache> tables = new ConcurrentHashMap<>();
 
@@ -30,6 +35,7 @@ public final class TableCaches {
         this.vectors = vectors;
         indexReader = new IndexReader(storage);
         indexDemand = new IndexDemand(storage.environment());
+        chunkStore = new ChunkStore(storage);
         slices = new Slices(this);
     }
 
@@ -48,6 +54,10 @@ public final class TableCaches {
 
     public IndexDemand indexDemand() {
         return indexDemand;
+    }
+
+    public ChunkStore chunkStore() {
+        return chunkStore;
     }
 
     public Slices slices() {
@@ -85,8 +95,20 @@ public final class TableCaches {
         });
     }
 
+    /** Frees the delete vectors that no file of the version has, once there is no room for more. */
+    public void sweepDeletes(MirrorState version) {
+        if (!vectors.hasRoom()) {
+            vectors.retain(version.tables().values().stream()
+                    .flatMap(table -> table.files().values().stream())
+                    .flatMap(file -> file.deletes().stored().stream())
+                    .map(Deletes.Stored::extent)
+                    .collect(Collectors.toSet())::contains);
+        }
+    }
+
     public void release() {
         slices.release();
+        chunkStore.release();
         indexReader.sweep(Stream.empty());
         tables.values().forEach(TableCache::release);
     }

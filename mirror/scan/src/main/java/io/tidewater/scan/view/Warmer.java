@@ -14,6 +14,7 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.TableIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -110,12 +111,15 @@ public final class Warmer {
 
     /**
      * Fetches what a search of the table's indexes needs before it can ask for a tenant's pages: directories, and the links of child
-     * tables. Then come the pages themselves, if the disk cache has ample room.
+     * tables. Then come the pages of the smallest indexes, as far as the disk cache has ample room.
      */
     public void fetchRuns(List<TableParts> tables) {
-        List<IndexRun> runs = tables.stream()
+        List<TableIndex> indexes = tables.stream()
                 .flatMap(table -> table.version().stream())
                 .flatMap(table -> table.indexes().values().stream())
+                .sorted(Comparator.comparingLong(TableIndex::bytes))
+                .toList();
+        List<IndexRun> runs = indexes.stream()
                 .flatMap(index -> index.runs().values().stream())
                 .toList();
         List<Runnable> requests = new ArrayList<>();
@@ -126,9 +130,12 @@ public final class Warmer {
             }
         }
         long room = storage.disk().capacityBytes() / CACHE_SHARE;
-        for (List<DataFile> parts : List.of(
-                runs.stream().flatMap(run -> run.links().stream()).toList(),
-                runs.stream().flatMap(run -> run.parts().stream()).toList())) {
+        List<List<DataFile>> wanted = new ArrayList<>();
+        wanted.add(runs.stream().flatMap(run -> run.links().stream()).toList());
+        indexes.forEach(index -> wanted.add(index.runs().values().stream()
+                .flatMap(run -> run.parts().stream())
+                .toList()));
+        for (List<DataFile> parts : wanted) {
             room -= parts.stream().mapToLong(DataFile::length).sum();
             if (room >= 0) {
                 parts.stream()
@@ -153,16 +160,23 @@ public final class Warmer {
         };
     }
 
-    /** Loads the stored deletes of the target files that queries have opened. */
+    /** Loads the stored deletes of the target files that queries have opened. A run may lead to any file, so with an index it loads all that fit. */
     public void fetchDeletes(TableParts table) {
         TableView view = caches.view(table.table());
         CachedDeletes deletes = caches.of(table.table().schema().id()).deletes();
         List<Runnable> requests = new ArrayList<>();
-        for (Part part : table.all()) {
-            if (part instanceof Part.Target target
-                    && target.deletes().stored().isPresent()
-                    && view.file(target).isOpen()) {
-                requests.add(() -> deletes.stored(target));
+        boolean indexed =
+                table.version().filter(version -> !version.indexes().isEmpty()).isPresent();
+        for (Part part : table.all().reversed()) {
+            if (part instanceof Part.Target target && !deletes.vectors().isAtHand(target.deletes())) {
+                boolean open = view.file(target).isOpen();
+                if (open || (indexed && deletes.vectors().hasRoom())) {
+                    requests.add(() -> {
+                        if (open || deletes.vectors().hasRoom()) {
+                            deletes.stored(target);
+                        }
+                    });
+                }
             }
         }
         run(requests);

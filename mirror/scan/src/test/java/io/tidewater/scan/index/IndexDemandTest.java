@@ -2,8 +2,11 @@ package io.tidewater.scan.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IndexDemandTest {
@@ -19,5 +22,28 @@ class IndexDemandTest {
         assertThat(demand.turnOfScan(900_000_000)).isEqualTo(turn);
         clock.sleep(Duration.ofSeconds(9));
         assertThat(demand.turnOfScan(100_000_000)).isEqualTo(clock.nanoTime());
+    }
+
+    @Test
+    void scansThatRunWhileAStatementIsPlannedEachWaitForATurnAndACrowdIsRefused() {
+        var clock = new SeededEnvironment(1);
+        var demand = new IndexDemand(clock);
+        long start = clock.nanoTime();
+        List<Boolean> admitted = new ArrayList<>(List.of(demand.awaitTurn(100_000_000, Cancellation.NONE)));
+        Cancellation joinedByAnother = new Cancellation() {
+            @Override
+            public void check() {}
+
+            @Override
+            public void waitFor(Runnable wait) {
+                admitted.add(demand.awaitTurn(100_000_000, this));
+                wait.run();
+            }
+        };
+
+        admitted.add(demand.awaitTurn(100_000_000, joinedByAnother));
+
+        assertThat(admitted).hasSize(10).startsWith(true, false).containsOnlyOnce(false);
+        assertThat(Duration.ofNanos(clock.nanoTime() - start)).hasSeconds(8 * 8);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.table.index;
 
+import com.google.common.primitives.Ints;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.key.Key;
@@ -14,6 +15,7 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -52,11 +54,25 @@ public final class IndexPages {
 
     /** The pages that a part's directory lists, each with the statistics of a few columns alone: ask {@link DataFile#has} first, as of a part. */
     public static List<DataFile> pages(DataFile part, byte[] directory) {
+        return Arrays.stream(starts(part, directory))
+                .mapToObj(start -> page(part, directory, start))
+                .toList();
+    }
+
+    /** Verifies a directory, and gives where it describes each page. */
+    public static int[] starts(DataFile part, byte[] directory) {
         ByteInput in = ByteInput.ofChecksummed("The directory of an index in " + part.object(), directory);
-        return in.readList(() -> {
-            DataFile page = DataFile.readFrom(in, part.object());
-            return page.at(part.object(), part.offset() + page.offset());
-        });
+        return Ints.toArray(in.readList(() -> {
+            int start = in.position();
+            var _ = DataFile.readFrom(in, part.object());
+            return start;
+        }));
+    }
+
+    public static DataFile page(DataFile part, byte[] directory, int start) {
+        DataFile page = DataFile.readFrom(
+                new ByteInput("The directory of an index", directory, start, directory.length), part.object());
+        return page.at(part.object(), part.offset() + page.offset());
     }
 
     /** From bytes in which the page starts at {@code start}. */

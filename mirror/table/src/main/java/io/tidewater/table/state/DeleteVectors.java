@@ -43,6 +43,11 @@ public final class DeleteVectors {
         return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
     }
 
+    /** Whether another vector is unlikely to push one out. */
+    public boolean hasRoom() {
+        return cachedBytes() < cache.policy().eviction().orElseThrow().getMaximum() / 8 * 7;
+    }
+
     /** Drops all vectors but these. */
     public void retain(Predicate<Extent> wanted) {
         cache.asMap().keySet().removeIf(stored -> !wanted.test(stored.extent()));

@@ -1,0 +1,339 @@
+package io.tidewater.follow;
+
+import static io.tidewater.follow.OrderBook.COLUMNS;
+import static io.tidewater.follow.OrderBook.FIRST_ORDERS;
+import static io.tidewater.follow.OrderBook.ID;
+import static io.tidewater.follow.OrderBook.INVOICES;
+import static io.tidewater.follow.OrderBook.LARGE;
+import static io.tidewater.follow.OrderBook.LINES;
+import static io.tidewater.follow.OrderBook.LINES_EACH;
+import static io.tidewater.follow.OrderBook.ORDERS;
+import static io.tidewater.follow.OrderBook.OWNER;
+import static io.tidewater.follow.OrderBook.TENANTS;
+import static io.tidewater.follow.OrderBook.TIME;
+import static io.tidewater.follow.OrderBook.caches;
+import static io.tidewater.follow.OrderBook.lines;
+import static io.tidewater.follow.OrderBook.rowsOf;
+import static io.tidewater.follow.OrderBook.scans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
+import io.tidewater.follow.OrderBook.Row;
+import io.tidewater.scan.Batch;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.slice.Tenants;
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.TopN;
+import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.testkit.Slow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tenants that are kept on disk, or read from their runs for each query. */
+@Slow
+class TenantsBeyondMemoryTest {
+    private static final long AMPLE = 1 << 28;
+    private static final long SMALL = 7;
+    /** Room for neither the large tenant's slices, nor its rows of one statement. */
+    private static final long TINY = 100_000;
+
+    private final OrderBook book = new OrderBook();
+
+    @TempDir
+    Path directory;
+
+    /** A few orders change all the time, so that they leave a tenant and return, and lines change while they are away. */
+    @Test
+    void nodesWithAnyRoomAgreeWithTheModelWhileOrdersMoveBetweenTenants() throws IOException {
+        var random = new Random(Long.getLong("firstSeed", 1));
+        List<MirrorFollower> nodes = new ArrayList<>(List.of(
+                book.node(AMPLE, AMPLE, null), book.node(700_000, AMPLE, directory), book.node(TINY, TINY, null)));
+        Set<String> ways = new TreeSet<>();
+        for (int round = 1; round <= Integer.getInteger("rounds", 18); round++) {
+            change(random);
+            nodes.forEach(MirrorFollower::step);
+            if (round % 4 == 0) {
+                book.apply();
+                for (int table = ORDERS + random.nextInt(2); table <= LINES; table++) {
+                    book.written.cover(table, book.index(table).definition());
+                }
+            }
+            if (round % 7 == 0) {
+                MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+                nodes.set(0, book.node(AMPLE, AMPLE, null));
+            }
+            book.environment.sleep(Duration.ofSeconds(9));
+            for (MirrorFollower node : nodes) {
+                node.step();
+                for (int i = 0; i < 4; i++) {
+                    ways.addAll(check(node, random));
+                }
+            }
+        }
+        assertThat(ways)
+                .contains("parents sliced", "lines sliced", "parents gathered", "parents streamed", "lines streamed");
+        assertThat(caches(nodes.get(1)).chunkStore().bytes()).isPositive();
+    }
+
+    @Test
+    void tenantsThatOutgrowMemoryFollowWritesWithoutAskingTheStoreAgain() {
+        MirrorFollower node = book.node(1_400_000, AMPLE, directory);
+        long loads = 0;
+        for (int visit = 0; visit < 8; visit++) {
+            book.written.begin();
+            for (long tenant = 0; tenant < TENANTS; tenant++) {
+                long id = FIRST_ORDERS + visit * (long) TENANTS + tenant;
+                book.put(ORDERS, new Row(id, tenant, id));
+                book.put(LINES, new Row(id, id, id));
+            }
+            book.written.publish(0);
+            for (int round = 0; round < 3; round++) {
+                book.environment.sleep(Duration.ofSeconds(30));
+                node.step();
+            }
+            loads = caches(node).slices().loads();
+
+            book.fetched.clear();
+            assertThat(LongStream.range(0, TENANTS)
+                            .map(tenant -> Scans.rows(scans(node, rowsOf(ORDERS, tenant, 0), lines(Filter.TRUE))
+                                            .getLast())
+                                    .size())
+                            .sum())
+                    .isEqualTo(book.rows(LINES).size());
+        }
+        assertThat(book.fetched).isEmpty();
+        assertThat(caches(node).slices().loads()).isEqualTo(loads).isEqualTo(2 * TENANTS);
+        assertThat(caches(node).chunkStore().bytes())
+                .as("more than the large tenant's third")
+                .isGreaterThan(book.index(LINES).bytes() / 2);
+
+        for (int seconds = 0; seconds < 1300; seconds += 5) {
+            book.environment.sleep(Duration.ofSeconds(5));
+            node.step();
+        }
+        assertThat(caches(node).chunkStore().bytes()).isZero();
+    }
+
+    @Test
+    void linksAreSearchedOnlyForParentsThatAreNewerThanTheRun() {
+        DataFile links = Iterables.getOnlyElement(
+                book.index(LINES).runs().firstEntry().getValue().links());
+        Predicate<Extent> ofLinks = range -> range.object().equals(links.object()) && range.offset() == links.offset();
+        assertThat(Scans.rows(scans(book.node(AMPLE, AMPLE, null), rowsOf(ORDERS, SMALL, 0), lines(Filter.TRUE))
+                        .getLast()))
+                .hasSize(600);
+        assertThat(book.fetched).noneMatch(ofLinks);
+
+        book.written.begin();
+        book.put(ORDERS, new Row(SMALL + 40, SMALL, 0));
+        book.written.publish(0);
+        book.apply();
+
+        assertThat(Scans.rows(scans(book.node(AMPLE, AMPLE, null), rowsOf(ORDERS, SMALL, 0), lines(Filter.TRUE))
+                        .getLast()))
+                .hasSize(600 + LINES_EACH);
+        assertThat(book.fetched).anyMatch(ofLinks);
+    }
+
+    @Test
+    void aRunThatIsLostDuringAScanGivesWayToItsFilesForTheRowsThatHaveNotCome() {
+        MirrorFollower node = book.node(TINY, TINY, null);
+        Scan.Cursor cursor = scans(node, rowsOf(ORDERS, LARGE, 0), lines(Filter.TRUE))
+                .getLast()
+                .open()
+                .cursor();
+        List<Long> ids = new ArrayList<>();
+        for (Batch batch; (batch = cursor.next()) != null; ) {
+            ids.addAll(Longs.asList(((LongVector) batch.columns().getFirst()).values()));
+            book.index(LINES).runs().values().stream()
+                    .flatMap(IndexRun::objects)
+                    .forEach(book.written.store::delete);
+        }
+
+        assertThat(ids.stream().sorted())
+                .isEqualTo(book.rows(LINES).stream()
+                        .filter(line -> line.owner() % 3 == 0)
+                        .map(Row::id)
+                        .sorted()
+                        .toList());
+        assertThat(caches(node).indexDemand().takeDue())
+                .anyMatch(request -> request.kind() == IndexRequest.Kind.REPAIR);
+    }
+
+    @Test
+    void aNodeThatHasHadNoQueryLoadsAllTablesOfATenantAndAnyParentSharesItsLines() {
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        Tenants tenants = node.latest(Database.LIVE).orElseThrow().tenants(ORDERS, OWNER);
+        Value large = new Value.OfLong(LARGE);
+        assertThat(tenants.holds(large)).isFalse();
+
+        assertThat(tenants.listed(Cancellation.NONE))
+                .contains(large, new Value.OfLong(SMALL))
+                .hasSizeBetween(41, TENANTS);
+
+        assertThat(tenants.load(large, Cancellation.NONE)).isTrue();
+        book.fetched.clear();
+
+        assertThat(tenants.holds(large)).isTrue();
+        assertThat(tenants.held()).containsExactly(large);
+        for (int parent : List.of(ORDERS, INVOICES)) {
+            assertThat(scans(node, rowsOf(parent, LARGE, 0), lines(Filter.TRUE)))
+                    .map(scan -> Scans.rows(scan).size())
+                    .containsExactly(4000, 12_000);
+        }
+        assertThat(book.fetched).isEmpty();
+        assertThat(caches(node).slices().loads()).isEqualTo(3);
+    }
+
+    @Test
+    void aTenantsFirstQueryHasTheOtherTablesOfItsPagesLoadedToo() {
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        scans(node, rowsOf(ORDERS, SMALL, 0), lines(Filter.TRUE));
+        scans(node, rowsOf(ORDERS, SMALL + 1, 0));
+
+        assertThat(caches(node).slices().loads())
+                .as("orders and lines, but no invoices")
+                .isEqualTo(4);
+    }
+
+    @Test
+    void slicesOutlastChangesToColumnsThatTheyDoNotHold() {
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        scans(node, rowsOf(ORDERS, SMALL, 0));
+        List<Column> columns = book.written.state().table(ORDERS).schema().columns();
+        Column renamed = new Column(TIME, "booked_at", columns.getLast().type(), false);
+        Column added = new Column(4, "note", ColumnType.of(ColumnType.Kind.TEXT), true);
+
+        int version = 1;
+        for (List<Column> last :
+                List.of(List.of(columns.getLast(), added), List.of(renamed, added), List.of(renamed))) {
+            book.written.define(new TableSchema(
+                    ORDERS,
+                    ++version,
+                    "public",
+                    "t1",
+                    Stream.concat(columns.subList(0, 2).stream(), last.stream()).toList(),
+                    List.of(ID)));
+            book.written.publish(0);
+            book.environment.sleep(Duration.ofSeconds(6));
+            node.step();
+            assertThat(Scans.rows(scans(node, rowsOf(ORDERS, SMALL, 0)).getFirst()))
+                    .hasSize(200);
+        }
+
+        assertThat(caches(node).slices().loads()).isEqualTo(1);
+    }
+
+    private void change(Random random) {
+        book.written.begin();
+        for (int i = 0; i < 60; i++) {
+            int table = random.nextInt(ORDERS, LINES + 1);
+            long order = random.nextBoolean() ? 997L * random.nextInt(14) : random.nextInt(FIRST_ORDERS + 500);
+            long id = table == LINES ? Words.mix(LINES_EACH * order + random.nextInt(LINES_EACH + 2)) : order;
+            if (random.nextInt(5) == 0) {
+                book.delete(table, id);
+            } else {
+                book.put(
+                        table,
+                        new Row(id, table == LINES ? order : tenant(random), random.nextInt(FIRST_ORDERS + 500)));
+            }
+        }
+        book.written.publish(0);
+    }
+
+    private static long tenant(Random random) {
+        return random.nextBoolean() ? LARGE : 1 + random.nextInt(2);
+    }
+
+    /** Returns how its scans were read. */
+    private List<String> check(MirrorFollower node, Random random) {
+        int table = random.nextInt(3) == 0 ? INVOICES : ORDERS;
+        long tenant = tenant(random);
+        long since = random.nextBoolean() ? 0 : random.nextInt(FIRST_ORDERS);
+        long linesSince = random.nextBoolean() ? 0 : random.nextInt(FIRST_ORDERS);
+        TopN topN = random.nextInt(3) == 0
+                ? new TopN(random.nextBoolean() ? TIME : ID, random.nextBoolean(), true, 1 + random.nextInt(400))
+                : null;
+        List<Row> passing = book.rows(table).stream()
+                .filter(row -> row.owner() == tenant && row.time() >= since)
+                .toList();
+        List<Row> parents = topN == null
+                ? passing
+                : passing.stream()
+                        .sorted(Comparator.comparingLong(
+                                row -> (topN.descending() ? -1 : 1) * (topN.columnId() == ID ? row.id() : row.time())))
+                        .limit(topN.limit())
+                        .toList();
+        var first = new ScanRequest(
+                table, false, COLUMNS, rowsOf(table, tenant, since).filter(), topN, List.of());
+        if (random.nextInt(4) == 0) {
+            return List.of("parents " + check(scans(node, first).getFirst(), parents, passing));
+        }
+        List<Scan> scans = scans(
+                node,
+                first,
+                lines(linesSince == 0 ? Filter.TRUE : Filter.above(TIME, new Value.OfLong(linesSince), true)));
+        Set<Long> orders = parents.stream().map(Row::id).collect(Collectors.toSet());
+        List<Row> lines = book.rows(LINES).stream()
+                .filter(line -> line.time() >= linesSince)
+                .toList();
+        return List.of(
+                "parents " + check(scans.getFirst(), parents, passing),
+                "lines "
+                        + check(
+                                scans.getLast(),
+                                lines.stream()
+                                        .filter(line -> orders.contains(line.owner()))
+                                        .toList(),
+                                lines));
+    }
+
+    private static String check(Scan scan, List<Row> required, List<Row> allowed) {
+        List<Row> rows = Scans.rows(scan).stream()
+                .map(values -> values.stream().mapToLong(ValueOrder::number).toArray())
+                .map(row -> new Row(row[0], row[1], row[2]))
+                .toList();
+        Set<Row> distinct = new HashSet<>(rows);
+        assertThat(distinct.size()).as("distinct rows").isEqualTo(rows.size());
+        assertThat(Sets.difference(new HashSet<>(required), distinct))
+                .as("missing")
+                .isEmpty();
+        assertThat(Sets.difference(distinct, new HashSet<>(allowed)))
+                .as("wrong")
+                .isEmpty();
+        return scan.counts()
+                .index()
+                .map(index -> index.contains("slice") ? "sliced" : scan.isExact() ? "gathered" : "streamed")
+                .orElse("scanned");
+    }
+}

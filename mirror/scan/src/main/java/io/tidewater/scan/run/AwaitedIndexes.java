@@ -1,0 +1,66 @@
+package io.tidewater.scan.run;
+
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.split.Estimates;
+import io.tidewater.scan.split.Predicate;
+import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.TableCaches;
+import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.table.state.TableState;
+import java.util.List;
+
+/** Makes large scans take turns while an index is being built that will replace them, so that they leave the node and the store to the build. */
+final class AwaitedIndexes {
+    /** A key's rows may be in any of the files of scattered updates, so a search for it meets about so many row groups. */
+    private static final int GROUPS_PER_KEY = 16;
+
+    private AwaitedIndexes() {}
+
+    /** Whether the split is large only because an index for its search has yet to cover its files. */
+    static boolean replace(Split split, TableParts parts) {
+        TableState table = parts.version().orElse(null);
+        return table != null
+                && split.rows() > IndexChoice.RECENT_WINDOW
+                && Estimates.keysAskedFor(split) > KeyPrefetcher.MAX_KEYS
+                && split.filter() instanceof Predicate.All(List<Predicate> terms)
+                && table.indexes().values().stream()
+                                .filter(index -> terms.stream()
+                                        .anyMatch(term -> term instanceof Predicate.Within within
+                                                && serves(index.definition(), within)))
+                                .mapToLong(index -> table.liveRows() - index.liveRows(table))
+                                .min()
+                                .orElse(0)
+                        > IndexChoice.RECENT_WINDOW;
+    }
+
+    /** For a scan that will run in the heavy lane, which admits few. */
+    static void delay(SplitScan scan, TableParts parts, TableCaches caches) {
+        if (replace(scan.split(), parts)) {
+            scan.startAt(caches.indexDemand().turnOfScan(cost(scan.split())));
+        }
+    }
+
+    /** For one that is about to run while its statement is planned, where any number could. */
+    static void awaitTurn(Split split, TableParts parts, TableCaches caches, Reading reading) {
+        if (replace(split, parts)
+                && reading.needsTurn()
+                && !caches.indexDemand().awaitTurn(cost(split), reading)) {
+            throw new ReadException(
+                    ReadException.Reason.BUSY,
+                    "too many queries are waiting to scan table \"%s\" while its index is being built. Try again later."
+                            .formatted(parts.table().schema().name()));
+        }
+    }
+
+    private static long cost(Split split) {
+        return Math.min(
+                split.rows(), (long) Estimates.keysAskedFor(split) * GROUPS_PER_KEY * ParquetWriter.ROW_GROUP_ROWS);
+    }
+
+    private static boolean serves(IndexDefinition index, Predicate.Within condition) {
+        return condition.column().id() == index.columnId()
+                && (index.isChild() ? condition.values().listed() > 0 : IndexChoice.isSearch(condition));
+    }
+}

@@ -1,0 +1,31 @@
+package io.tidewater.scan.slice;
+
+import io.tidewater.scan.Cancellation;
+import io.tidewater.table.schema.Value;
+import java.util.List;
+
+/** What a node holds of the tenants that one column names. It only ever changes what a query costs. */
+public interface Tenants {
+    Tenants NONE = new Tenants() {};
+
+    default boolean holds(Value tenant) {
+        return false;
+    }
+
+    default List<Value> held() {
+        return List.of();
+    }
+
+    /** About those that the column's runs have, in order. Empty if they are over a million. It may read much from the store. */
+    default List<Value> listed(Cancellation cancellation) {
+        return List.of();
+    }
+
+    /**
+     * Loads the tenant's rows of each table that has runs by such tenants, unless they are too large. It waits for the store, and
+     * leaves a failure to the next query. Returns false if there are no such runs, or if the caches are nearly full.
+     */
+    default boolean load(Value tenant, Cancellation cancellation) {
+        return false;
+    }
+}
