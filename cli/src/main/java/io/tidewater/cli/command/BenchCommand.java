@@ -8,6 +8,7 @@ import io.tidewater.bench.Report;
 import io.tidewater.bench.Run;
 import io.tidewater.bench.RunOptions;
 import io.tidewater.bench.Scenario;
+import io.tidewater.bench.check.PortalChecker;
 import io.tidewater.bench.dashboard.HistoryQuery;
 import io.tidewater.bench.kestrel.Workload;
 import io.tidewater.bench.portal.PortalOptions;
@@ -250,11 +251,16 @@ public final class BenchCommand implements Callable<Integer> {
         if (tables < PortalOptions.FEWEST_TABLES) {
             throw new UserError("The portal needs at least %d tables.".formatted(PortalOptions.FEWEST_TABLES));
         }
+        if (cluster.shape.source == null) {
+            System.out.printf(
+                    "PostgreSQL %d will check the portal's answers.%n",
+                    PortalChecker.programs().version());
+        }
         return Optional.of(new PortalOptions(
                 Objects.requireNonNullElse(queries, 10_000),
                 analyses,
                 Objects.requireNonNullElse(templatesSeed, workload.seed()),
-                Path.of("/usr/lib/postgresql/15/bin")));
+                warmUp.toMillis() / 2));
     }
 
     /** A cluster that has a history decides the seed and the starting rows. */

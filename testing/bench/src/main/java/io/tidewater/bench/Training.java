@@ -16,6 +16,7 @@ import io.tidewater.bench.measure.HistoryFigures;
 import io.tidewater.bench.measure.Spread;
 import io.tidewater.bench.measure.Timeline;
 import io.tidewater.bench.portal.PortalCrowd;
+import io.tidewater.bench.portal.PortalRecord;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -43,7 +44,6 @@ record Training(
         Spread dashboardMs,
         Map<HistoryQuery, HistoryFigures> history) {
     private static final int MOST_ANALYSTS = 200;
-    private static final int MOST_PORTAL_QUERIES = 200;
     private static final Duration PROGRESS = Duration.ofSeconds(10);
     private static final long SETTLED = 25 * Micros.SECOND;
 
@@ -60,15 +60,16 @@ record Training(
                 readings,
                 options.historyQueries(),
                 options.historyTimeout());
+        var visits = new PortalRecord();
         Optional<PortalCrowd> portal =
-                options.portal().map(load -> new PortalCrowd(cluster, load.atMost(MOST_PORTAL_QUERIES), readings));
+                options.portal().map(load -> new PortalCrowd(cluster, load.forTraining(), readings, visits));
         var timeline = new Timeline();
         timeline.record(cluster.status());
         long start = Micros.now();
         crowd.begin(start, RowClock.stoppedAt(facts.historyEnd()));
         historians.begin(start);
         long end = start + Micros.of(options.training());
-        portal.ifPresent(visitors -> visitors.begin(start, RowClock.stoppedAt(facts.historyEnd()), Duration.ZERO));
+        portal.ifPresent(visitors -> visitors.begin(start, RowClock.stoppedAt(facts.historyEnd())));
         var indexes = new Indexes(false, "");
         long changed = start;
         while (Micros.now() < end && !(portal.isPresent() && indexes.areComplete && Micros.now() > changed + SETTLED)) {
@@ -77,7 +78,7 @@ record Training(
             indexes = Indexes.of(cluster);
             changed = indexes.equals(before) ? changed : Micros.now();
             System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes.description);
-            portal.ifPresent(visitors -> System.out.println("        " + visitors.progress(PROGRESS)));
+            portal.ifPresent(_ -> System.out.println("        " + visits.progress(PROGRESS)));
         }
         portal.ifPresent(PortalCrowd::stop);
         historians.stop();
@@ -90,8 +91,7 @@ record Training(
                 Math.round(Timeline.growth(ends, Gauges.BYTES_CREATED, Role.values())),
                 Timeline.peak(ends.subList(0, 1), ClusterStatus::storeBytes),
                 Timeline.peak(ends.subList(1, 2), ClusterStatus::storeBytes),
-                Figures.waits(
-                        Stream.concat(readings.reads().stream(), portal.stream().flatMap(PortalCrowd::dashboards))),
+                Figures.waits(Stream.concat(readings.reads().stream(), visits.dashboards())),
                 HistoryFigures.of(historians.asked().stream()));
     }
 

@@ -3,6 +3,8 @@ package io.tidewater.bench.check;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import io.tidewater.base.PostgresPrograms;
+import io.tidewater.base.UserError;
 import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.Ledger;
 import io.tidewater.bench.kestrel.Workload;
@@ -10,7 +12,6 @@ import io.tidewater.bench.portal.Pool;
 import io.tidewater.bench.portal.Reply;
 import io.tidewater.bench.portal.Visit.Answer;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,11 +21,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Asks the portal's sampled queries again of a PostgreSQL, which is given the model's rows at each answer's position. */
 public final class PortalChecker {
     /** PostgreSQL takes about a minute to load so many. */
-    private static final int MOST_SHIPMENTS = 400_000;
+    private static final int MOST_SHIPMENTS = 250_000;
 
     private static final int SIZING_SAMPLE = 4_000_000;
     private static final int AT_ONCE = 4;
@@ -41,14 +43,23 @@ public final class PortalChecker {
         this.violations = violations;
     }
 
+    /** The newest on this machine. */
+    public static PostgresPrograms programs() {
+        return Stream.of(18, 17, 16, 15)
+                .flatMap(version -> PostgresPrograms.find("auto", version).stream())
+                .findFirst()
+                .orElseThrow(
+                        () -> new UserError(
+                                "The portal's answers are checked by PostgreSQL. Install its server's programs, of version 15 to 18."));
+    }
+
     /**
      * Returns the answers that it has checked: those of the tenants that fit, in the order given, and the analysts' if
      * all tenants do.
      *
-     * @param programs PostgreSQL's
      * @param booked how many shipments there have ever been
      */
-    public List<Answer> check(Path programs, List<Answer> answers, int booked) throws SQLException, IOException {
+    public List<Answer> check(List<Answer> answers, int booked) throws SQLException, IOException {
         BitSet tenants = tenantsThatFit(answers, booked);
         List<Answer> checked = answers.stream()
                 .filter(answer -> answer.request().template().ofAnalyst()
@@ -59,7 +70,7 @@ public final class PortalChecker {
                 .collect(groupingBy(answer -> answer.rows().position().orElseThrow(), TreeMap::new, toList()));
         int[] tickets = ledger.committedByPosition();
         int replayed = 0;
-        try (var server = new ScratchPostgres(programs);
+        try (var server = new ScratchPostgres(programs().folder());
                 Connection loader = server.connect();
                 var postgres = new Pool(_ -> server.connect(), false, AT_ONCE, Duration.ofMinutes(5))) {
             var rows = new TenantRows(loader, workload, facts, tenants);

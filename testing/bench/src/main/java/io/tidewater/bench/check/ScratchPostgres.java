@@ -3,6 +3,7 @@ package io.tidewater.bench.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
+import io.tidewater.base.PostgresPrograms;
 import io.tidewater.base.UserError;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,12 +19,10 @@ import java.util.UUID;
 
 /** An empty PostgreSQL on loopback, in a temporary folder. */
 final class ScratchPostgres implements AutoCloseable {
-    private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
-    private static final String UNPRIVILEGED_USER = "nobody";
-
     private final Path programs;
     private final Path folder = Files.createTempDirectory("tidewater-reference");
     private final String password = UUID.randomUUID().toString();
+    private final List<String> asOwner = PostgresPrograms.handOver(folder);
     private final int port;
 
     ScratchPostgres(Path programs) throws IOException {
@@ -32,11 +31,6 @@ final class ScratchPostgres implements AutoCloseable {
             port = free.getLocalPort();
         }
         Files.writeString(folder.resolve("password"), password);
-        if (IS_ROOT) { // PostgreSQL refuses to run as root.
-            Files.setOwner(
-                    folder,
-                    folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(UNPRIVILEGED_USER));
-        }
         run("initdb", "-Upostgres", "-Ascram-sha-256", "--pwfile=password", "-EUTF8", "--locale=C", "--no-sync");
         run(
                 "pg_ctl",
@@ -56,7 +50,7 @@ final class ScratchPostgres implements AutoCloseable {
     }
 
     private void run(String program, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(IS_ROOT ? List.of("setpriv", "--reuid", UNPRIVILEGED_USER) : List.of());
+        List<String> command = new ArrayList<>(asOwner);
         command.addAll(List.of(programs.resolve(program).toString(), "-Ddata"));
         command.addAll(List.of(arguments));
         Process process = new ProcessBuilder(command)

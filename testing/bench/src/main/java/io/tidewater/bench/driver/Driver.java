@@ -9,20 +9,25 @@ import io.tidewater.bench.dashboard.Readings;
 import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.Micros;
 import io.tidewater.bench.kestrel.Workload;
+import io.tidewater.bench.portal.PortalCrowd;
+import io.tidewater.bench.portal.PortalRecord;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
-/** Drives some of a run's analysts from another machine, for loads that one cannot offer. */
+/** Drives some of a run's analysts, and of its portal's visitors, from another machine, for loads that one cannot offer. */
 public final class Driver {
     private final BlockingQueue<String> violations = new LinkedBlockingQueue<>();
     private final Readings readings;
     private final LocalCrowd crowd;
+    private final PortalRecord visits = new PortalRecord();
+    private final Optional<PortalCrowd> portal;
     private volatile int booked;
 
     private Driver(Cluster cluster, Order.Prepare plan) {
@@ -37,6 +42,7 @@ public final class Driver {
         booked = workload.startShipments();
         readings = new Readings(new Facts(workload), plan.samples(), violations::add);
         crowd = new LocalCrowd(cluster, workload, () -> booked, readings);
+        portal = plan.portal().map(load -> new PortalCrowd(cluster, load, readings, visits));
     }
 
     /** Waits for one run, and returns when it ends. */
@@ -61,13 +67,17 @@ public final class Driver {
             switch (line.receive(Order.class)) {
                 case Order.Prepare _ -> throw new IOException("it started twice");
                 case Order.Connect(int first, int end) -> crowd.connect(first, end);
-                case Order.Begin begin -> crowd.begin(begin.start(), begin.clock());
+                case Order.Begin begin -> {
+                    crowd.begin(begin.start(), begin.clock());
+                    portal.ifPresent(visitors -> visitors.begin(begin.start(), begin.clock()));
+                }
                 case Order.Progress progress -> {
                     booked = progress.booked();
                     readings.reached(progress.highestPosition());
                 }
                 case Order.Stop _ -> {
                     crowd.stop();
+                    portal.ifPresent(PortalCrowd::stop);
                     line.send(news(Lists.transform(readings.sampledAnswers(), Driver::asText)));
                     return;
                 }
@@ -79,7 +89,8 @@ public final class Driver {
     private Order.News news(List<Answer> answers) {
         List<String> found = new ArrayList<>();
         violations.drainTo(found);
-        return new Order.News(Micros.now(), readings.takeReads(), found, answers);
+        return new Order.News(
+                Micros.now(), readings.takeReads(), found, answers, visits.takeQueries(), visits.sampledAnswers());
     }
 
     /** JSON would not keep a decimal's scale. */

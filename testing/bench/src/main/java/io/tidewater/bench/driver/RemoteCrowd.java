@@ -9,10 +9,14 @@ import io.tidewater.bench.dashboard.Readings;
 import io.tidewater.bench.kestrel.Micros;
 import io.tidewater.bench.kestrel.RowClock;
 import io.tidewater.bench.kestrel.Workload;
+import io.tidewater.bench.portal.PortalOptions;
+import io.tidewater.bench.portal.PortalQuery;
+import io.tidewater.bench.portal.PortalRecord;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /** The analysts of a {@link Driver}. Their reads are recorded here, on this machine's clock. */
@@ -24,6 +28,7 @@ public final class RemoteCrowd implements Crowd {
     private final InetSocketAddress address;
     private final IntSupplier booked;
     private final Readings readings;
+    private final PortalRecord visits;
     private final Line line;
     /** How far the driver's clock is ahead. */
     private long offset;
@@ -35,8 +40,11 @@ public final class RemoteCrowd implements Crowd {
             String secret,
             Workload workload,
             int samples,
+            Optional<PortalOptions> portal,
             IntSupplier booked,
-            Readings readings) {
+            Readings readings,
+            PortalRecord visits) {
+        this.visits = visits;
         this.address = address;
         this.booked = booked;
         this.readings = readings;
@@ -54,7 +62,8 @@ public final class RemoteCrowd implements Crowd {
                 workload.startRows(),
                 workload.variants(),
                 workload.patience().toMillis(),
-                samples));
+                samples,
+                portal));
         compareClocks();
         Threads.start("driver", 1, _ -> follow());
     }
@@ -126,6 +135,11 @@ public final class RemoteCrowd implements Crowd {
                         read.panel(), read.due() - offset, read.ended() - offset, read.position(), read.moved()));
                 read.position().ifPresent(readings::reached);
             }
+            for (PortalQuery query : news.visits()) {
+                visits.add(query.earlierBy(offset));
+                readings.reached(query.position());
+            }
+            visits.keep(news.portalAnswers());
             news.violations().forEach(readings::violation);
             news.answers().forEach(readings::keep);
             return news;

@@ -2,22 +2,17 @@ package io.tidewater.bench.portal;
 
 import io.tidewater.bench.Cluster;
 import io.tidewater.bench.Threads;
-import io.tidewater.bench.dashboard.Analysts.Read;
 import io.tidewater.bench.dashboard.Readings;
 import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.Micros;
 import io.tidewater.bench.kestrel.RowClock;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Kestrel's tenants, drawn evenly, and its analysts, on all of a cluster's query nodes. */
 public final class PortalCrowd {
@@ -29,13 +24,14 @@ public final class PortalCrowd {
     private final Balancer nodes;
     private final Visitors visitors;
     private final SampledPages sample = new SampledPages();
-    private final ConcurrentLinkedDeque<PortalQuery> queries = new ConcurrentLinkedDeque<>();
+    private final PortalRecord record;
     private final Set<String> errorsShown = ConcurrentHashMap.newKeySet();
     private Optional<Threads> arrivals = Optional.empty();
     private volatile boolean stopped;
 
     /** Returns once it has connected. */
-    public PortalCrowd(Cluster cluster, PortalOptions options, Readings readings) {
+    public PortalCrowd(Cluster cluster, PortalOptions options, Readings readings, PortalRecord record) {
+        this.record = record;
         this.options = options;
         this.readings = readings;
         double share = 1.0 / cluster.queryNodes();
@@ -50,12 +46,15 @@ public final class PortalCrowd {
                 ThreadLocalRandom.current().nextLong());
     }
 
-    /** @param rise how long the tenants' rate takes to rise from a tenth */
-    public void begin(long start, RowClock clock, Duration rise) {
+    /** A second call does nothing. */
+    public void begin(long start, RowClock clock) {
+        if (arrivals.isPresent()) {
+            return;
+        }
         Visitors.Site site = new Visitors.Site() {
             @Override
             public double rate(double seconds) {
-                return options.queries() * Math.min(1, 0.1 + 900 * seconds / Math.max(1, rise.toMillis()));
+                return options.queries() * Math.min(1, 0.1 + 900 * seconds / Math.max(1, options.riseMillis()));
             }
 
             @Override
@@ -81,38 +80,14 @@ public final class PortalCrowd {
         }));
     }
 
-    /** Waits for the queries that are due. */
+    /** Returns when all queries are recorded. It may be called again. */
     public void stop() {
-        stopped = true;
-        arrivals.ifPresent(Threads::join);
-        nodes.close();
-    }
-
-    public List<PortalQuery> queries() {
-        return List.copyOf(queries);
-    }
-
-    /** The queries that count as dashboards: those of the tenants outside the 100 largest. */
-    public Stream<Read> dashboards() {
-        return queries.stream()
-                .filter(query -> query.sender() == PortalQuery.Sender.TENANT)
-                .map(PortalQuery::asRead);
-    }
-
-    public List<Visit.Answer> sampledAnswers() {
-        return sample.answers();
-    }
-
-    /** One line on the queries that have just ended. */
-    public String progress(Duration last) {
-        long since = Micros.now() - Micros.of(last);
-        return PortalFigures.of(
-                        queries.reversed().stream()
-                                .takeWhile(query -> query.ended() >= since)
-                                .toList(),
-                        since,
-                        since + Micros.of(last))
-                .summary();
+        if (!stopped) {
+            stopped = true;
+            arrivals.ifPresent(Threads::join);
+            nodes.close();
+            record.keep(sample.answers());
+        }
     }
 
     private void ask(int node, Request request, long due, Optional<Queue<Visit.Answer>> kept) {
@@ -134,9 +109,9 @@ public final class PortalCrowd {
                 }
             }
         }
-        queries.add(new PortalQuery(
-                request.template(),
-                request.viewer(),
+        record.add(new PortalQuery(
+                request.template().name(),
+                PortalQuery.Sender.of(request),
                 node,
                 ended - nanos / 1000,
                 ended,

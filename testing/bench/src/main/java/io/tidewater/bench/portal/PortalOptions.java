@@ -1,7 +1,6 @@
 package io.tidewater.bench.portal;
 
 import io.tidewater.base.UserError;
-import java.nio.file.Path;
 
 /**
  * The portal's load on a cluster.
@@ -9,11 +8,13 @@ import java.nio.file.Path;
  * @param queries the tenants' queries each second
  * @param analyses the analysts' queries each second
  * @param seed decides which templates are popular
- * @param postgres the folder of PostgreSQL's programs, which check the answers
+ * @param riseMillis how long the tenants' rate takes to rise from a tenth
  */
-public record PortalOptions(int queries, double analyses, long seed, Path postgres) {
+public record PortalOptions(int queries, double analyses, long seed, long riseMillis) {
     /** With fewer, a table that the templates read is missing. */
-    public static final int FEWEST_TABLES = 32;
+    public static final int FEWEST_TABLES = 23;
+
+    private static final int TRAINING_QUERIES = 200;
 
     public PortalOptions {
         if (queries < 1 || queries > 100_000 || !(analyses >= 0 && analyses <= 1000)) {
@@ -21,7 +22,11 @@ public record PortalOptions(int queries, double analyses, long seed, Path postgr
         }
     }
 
-    public PortalOptions atMost(int limit) {
-        return new PortalOptions(Math.min(queries, limit), analyses, seed, postgres);
+    public PortalOptions forTraining() {
+        return new PortalOptions(Math.min(queries, TRAINING_QUERIES), analyses, seed, 0);
+    }
+
+    public PortalOptions shareOf(int machines) {
+        return new PortalOptions(Math.ceilDiv(queries, machines), analyses / machines, seed, riseMillis);
     }
 }

@@ -8,14 +8,13 @@ import java.util.OptionalLong;
 /**
  * What became of one query of a {@link PortalCrowd}. Times are {@link Micros}.
  *
- * @param tenant from 0, which is the largest
  * @param node the query node that it was first sent to
  * @param position 0 if it failed
  * @param failure an SQLSTATE, or {@link Reply.Failure#TIMEOUT}
  */
 public record PortalQuery(
-        Template template,
-        int tenant,
+        String template,
+        Sender sender,
         int node,
         long due,
         long ended,
@@ -28,16 +27,19 @@ public record PortalQuery(
         TENANT,
         ANALYST;
 
-        public static Sender of(Template template, int tenant) {
-            if (template.ofAnalyst()) {
+        public static Sender of(Request request) {
+            int tenant = request.viewer();
+            if (request.template().ofAnalyst()) {
                 return ANALYST;
             }
             return tenant < 10 ? TEN_LARGEST : tenant < 100 ? NEXT_NINETY : TENANT;
         }
     }
 
-    public Sender sender() {
-        return Sender.of(template, tenant);
+    /** The same by another machine's clock. */
+    public PortalQuery earlierBy(long micros) {
+        return new PortalQuery(
+                template.intern(), sender, node, due - micros, ended - micros, microsOnConnection, position, failure);
     }
 
     /** It is none of the five panels. */

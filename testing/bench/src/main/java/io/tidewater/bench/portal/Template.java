@@ -44,12 +44,9 @@ public record Template(String name, boolean ofAnalyst, boolean isNovel, String t
     }
 
     /** The templates whose runs took the most time, each with its share. */
-    static <T> List<String> costliest(List<T> runs, Function<T, Template> template, ToLongFunction<T> time, int count) {
+    static <T> List<String> costliest(List<T> runs, Function<T, String> template, ToLongFunction<T> time, int count) {
         double all = (double) runs.stream().mapToLong(time).sum();
-        return runs.stream()
-                .collect(groupingBy(template.andThen(Template::name), summingLong(time)))
-                .entrySet()
-                .stream()
+        return runs.stream().collect(groupingBy(template, summingLong(time))).entrySet().stream()
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                 .limit(count)
                 .map(each -> "%s %d%%"

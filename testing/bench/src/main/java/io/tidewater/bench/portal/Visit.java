@@ -47,7 +47,7 @@ public record Visit(List<Sample> samples, List<Answer> answers, boolean collapse
 
     /** The templates that spent the most time on connections, each with its share. */
     public List<String> costliest(int count) {
-        return Template.costliest(samples, Sample::template, Sample::serviceNanos, count);
+        return Template.costliest(samples, sample -> sample.template.name(), Sample::serviceNanos, count);
     }
 
     /** The kept answers of the one position that has the most. */

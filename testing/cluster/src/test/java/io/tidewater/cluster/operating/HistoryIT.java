@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The full-size run's commands, on a small history. Only answers are judged here, never times. */
 class HistoryIT {
-    private static final String RUN = "bench --rate 200 --analysts 10 --tables 6 --warm-up 1s --duration 2s";
+    private static final String RUN = "bench --rate 200 --analysts 10 --tables 23 --warm-up 1s --duration 2s";
 
     @Test
     void aHistoryIsWrittenInPartsRunAndRunAgain(@TempDir Path dir) throws IOException {
@@ -58,7 +58,9 @@ class HistoryIT {
                         .omitEmptyStrings()
                         .splitToList(output.readLine())
                         .getLast();
-                assertRight(last(cluster.run(RUN + " --drivers 127.0.0.1:" + port)));
+                JsonNode driven = last(cluster.run(RUN + " --queries 50 --training 1s --drivers 127.0.0.1:" + port));
+                assertRight(driven);
+                assertThat(driven.at("/portal_answers_checked/TENANT").asInt()).isPositive();
             } finally {
                 driver.destroyForcibly();
             }

@@ -23,6 +23,7 @@ class ScenarioIT {
                 "backlog --rows 20k --variant uuid_keys,amendments",
                 "drain --rows 10k --variant spread",
                 "bound --rows 120k --rate 500",
+                "maintenance",
                 "adhoc"
             })
     void givesOnlyRightAnswers(String scenario, @TempDir Path dir) throws IOException {
