@@ -21,8 +21,7 @@ public record JavaFunction(
         BiFunction<Integer, Object, Object> reader,
         Function<Object[], @Nullable Object> body) {
 
-    /** The fields of a {@link Carrier#STRUCT}. */
-    public static final int STRUCT_FIELDS = NumericSums.PARTS;
+    
 
     /** A DuckDB type, and the class of its values in Java. */
     public enum Carrier {
@@ -35,8 +34,6 @@ public record JavaFunction(
         /** String. */
         VARCHAR,
         /** Long: microseconds since 1970. */
-        TIMESTAMP,
-        /** long[], for a result alone: the bigints {@code f0}, {@code f1} and so on. */
-        STRUCT
+        TIMESTAMP
     }
 }

@@ -1,5 +1,11 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.plan.Evaluator;
+import java.util.regex.MatchResult;
+import io.tidewater.dialect.duckdb.CallTree;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.value.NumericSums;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.duckdb.DuckDbSetup;
@@ -45,8 +51,11 @@ import org.duckdb.DuckDBWritableVector;
  * translation allows them to, so that an unsound hint shows as a wrong answer.
  */
 class DuckDbMirror implements AutoCloseable {
-    final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+    private static final Pattern TREE = Pattern.compile(CallTree.PREFIX + "\\w+\\('([^']*)', ");
+
+final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
     private final Map<String, Relation.Table> tables = new HashMap<>();
+private final Map<String, String> treeMacros = new HashMap<>();
 
     DuckDbMirror(Connection postgres) throws SQLException {
         for (JavaFunction function : DuckDbSetup.functions()) {
@@ -136,7 +145,7 @@ class DuckDbMirror implements AutoCloseable {
 
     List<List<String>> run(Translation translation, Binding binding, ZoneId zone, ScanSql.Form scans) {
         String sql = Pattern.compile("tidewater_scan\\((\\d+)\\)")
-                .matcher(translation.sql())
+                .matcher(TREE.matcher(translation.sql()).replaceAll(tree -> macroFor(tree) + "("))
                 .replaceAll(scan -> Matcher.quoteReplacement(
                         ScanSql.of(translation, binding, Integer.parseInt(scan.group(1)), scans)));
         // The driver misreads early and infinite dates, so they come as the engine's text, after the name of their
@@ -268,22 +277,46 @@ class DuckDbMirror implements AutoCloseable {
         return ((Answer.Table) Answer.of(postgres, Probe.of(sql))).rows();
     }
 
-    private void register(JavaFunction function) throws SQLException {
+    /** The driver has no functions of any arguments, so each tree gets its own. Those run the boxed bodies. */
+private synchronized String macroFor(MatchResult call) {
+ return treeMacros.computeIfAbsent(call.group(), text -> {
+  String name = "tree" + treeMacros.size();
+  try { defineMacro(name, CallTree.parse(call.group(1)), text.startsWith(CallTree.SUM_PARTS)); } catch (SQLException e) { throw new IllegalStateException(e); }
+  return name;
+ });
+}
+
+private void defineMacro(String name, CallTree tree, boolean inParts) throws SQLException {
+ List<Expr> leaves = tree.leaves();
+ SqlType type = tree.root().type();
+ register(new JavaFunction(name + "_body", leaves.stream().map(leaf -> Carriers.of(leaf.type())).toList(), Carriers.of(type),
+  (index, carried) -> Carriers.read(carried, leaves.get(index).type()),
+  values -> {
+   Map<Expr, Object> known = Maps.toMap(leaves, leaf -> values[leaves.indexOf(leaf)]);
+   try { Object result = Evaluator.OF_CONSTANTS.knowing(known).over(known::get).value(tree.root());
+   Object carried = result == null ? null : Carriers.write(result, type);
+   return inParts && carried != null ? Longs.join(" ", NumericSums.split((String) carried)) : carried; } catch (PgException e) { throw DuckDbSetup.carry(e); }
+  }));
+ String call = IntStream.range(0, leaves.size()).mapToObj(i -> "a" + i + "::" + Carriers.of(leaves.get(i).type())).collect(Collectors.joining(", ", name + "_body(", ")"));
+ String result = inParts ? IntStream.range(0, NumericSums.PARTS).mapToObj(i -> "f%d := string_split(%s, ' ')[%d]::BIGINT".formatted(i, call, i + 1)).collect(Collectors.joining(", ", "struct_pack(", ")")) : call + "::" + type.engineName();
+ Corpus.execute(duck, "CREATE MACRO " + name + parameters(leaves.size()) + " AS " + result);
+}
+
+private static String parameters(int count) { return IntStream.range(0, count).mapToObj(i -> "a" + i).collect(Collectors.joining(", ", "(", ")")); }
+
+private void register(JavaFunction function) throws SQLException {
         // The driver cannot write an infinite timestamp.
         boolean timestamp = function.result() == JavaFunction.Carrier.TIMESTAMP;
-        // Nor can it write a struct.
-        boolean struct = function.result() == JavaFunction.Carrier.STRUCT;
+        
         try (var builder = DuckDBFunctions.scalarFunction()) {
             for (JavaFunction.Carrier carrier : function.parameters()) {
                 builder.withParameter(DuckDBColumnType.valueOf(carrier.name()));
             }
-            builder.withName(function.name() + (timestamp ? "_micros" : struct ? "_text" : ""))
+            builder.withName(function.name() + (timestamp ? "_micros" : ""))
                     .withReturnType(
                             timestamp
                                     ? DuckDBColumnType.BIGINT
-                                    : struct
-                                            ? DuckDBColumnType.VARCHAR
-                                            : DuckDBColumnType.valueOf(
+                                    : DuckDBColumnType.valueOf(
                                                     function.result().name()))
                     .withNullInNullOut()
                     .withVectorizedFunction((input, output) -> input.stream().forEach(row -> {
@@ -304,17 +337,9 @@ class DuckDbMirror implements AutoCloseable {
                     }))
                     .register(duck);
         }
-        if (struct) {
-            String fields = IntStream.range(0, JavaFunction.STRUCT_FIELDS)
-                    .mapToObj(i ->
-                            "f%d := string_split(%s_text(a), ' ')[%d]::BIGINT".formatted(i, function.name(), i + 1))
-                    .collect(Collectors.joining(", "));
-            Corpus.execute(duck, "CREATE MACRO " + function.name() + "(a) AS struct_pack(" + fields + ")");
-        }
+        
         if (timestamp) {
-            String names = IntStream.range(0, function.parameters().size())
-                    .mapToObj(i -> "a" + i)
-                    .collect(Collectors.joining(", ", "(", ")"));
+            String names = parameters(function.parameters().size());
             Corpus.execute(
                     duck,
                     "CREATE MACRO " + function.name() + names + " AS "
@@ -341,7 +366,7 @@ class DuckDbMirror implements AutoCloseable {
 
             case Long number -> vector.setLong(row, number);
             case Double number -> vector.setDouble(row, number);
-            case long[] fields -> vector.setString(row, Longs.join(" ", fields));
+            
             default -> vector.setString(row, (String) value);
         }
     }

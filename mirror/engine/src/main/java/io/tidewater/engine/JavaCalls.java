@@ -1,5 +1,8 @@
 package io.tidewater.engine;
 
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -16,13 +19,8 @@ import java.util.concurrent.Semaphore;
 
 /** Runs one of the dialect's functions over a chunk. Rows with the arguments of an earlier row share its result. */
 final class JavaCalls {
-    private static final int SLOT_BITS = 12;
-
-    /** After this many rows, looking for equal ones goes on only if one in {@link #WORTHWHILE} has had one. */
-    private static final int TRIAL_ROWS = 512;
-
-    private static final int WORTHWHILE = 16;
-    private static final int LARGE_BYTES = 1 << 20;
+    
+    static final int LARGE_BYTES = 1 << 20;
     private static final int LARGE_RESULT_BYTES = 8 << 20;
 
     /** A call holds several copies of its arguments and result on the heap, so few with large ones run at once. */
@@ -46,7 +44,10 @@ final class JavaCalls {
         values = new Object[arguments.columnCount()];
     }
 
-    static ScalarFunction of(JavaFunction function) {
+    /** All that translations call. */
+static List<ScalarFunction> all() { return Stream.concat(DuckDbSetup.functions().stream().map(JavaCalls::of), TreeCalls.functions()).toList(); }
+
+static ScalarFunction of(JavaFunction function) {
         return new ScalarFunction(
                 function.name(),
                 function.parameters().stream().map(JavaCalls::duckType).toList(),
@@ -61,28 +62,18 @@ final class JavaCalls {
     }
 
     private static DuckType duckType(JavaFunction.Carrier carrier) {
-        return carrier == JavaFunction.Carrier.STRUCT
-                ? DuckType.struct(JavaFunction.STRUCT_FIELDS)
-                : DuckType.of(DuckType.Kind.valueOf(carrier.name()));
+        return DuckType.of(DuckType.Kind.valueOf(carrier.name()));
     }
 
     private void run() {
-        char[] rowsPlusOne = new char[arguments.rows() < WORTHWHILE ? 0 : 1 << SLOT_BITS];
-        int shared = 0;
+        var repeats = new RepeatedRows(arguments.rows(), IntStream.range(0, values.length).mapToObj(arguments::column).toArray(DuckVector[]::new));
         for (int row = 0; row < arguments.rows(); row++) {
             if (hasNull(row)) {
                 result.setNull(row);
                 continue;
             }
-            if (rowsPlusOne.length > 0 && (row < TRIAL_ROWS || shared * WORTHWHILE >= row)) {
-                int slot = slot(row);
-                if (rowsPlusOne[slot] > 0 && sameArguments(row, rowsPlusOne[slot] - 1)) {
-                    result.copyRow(rowsPlusOne[slot] - 1, row);
-                    shared++;
-                    continue;
-                }
-                rowsPlusOne[slot] = (char) (row + 1);
-            }
+            int earlier = repeats.areWorthFinding(row) ? repeats.earlierLike(row) : -1;
+if (earlier >= 0) { result.copyRow(earlier, row); continue; }
             callWithRoom(row);
             Work.backTo(0);
         }
@@ -97,22 +88,7 @@ final class JavaCalls {
         return false;
     }
 
-    private int slot(int row) {
-        long hash = 0;
-        for (int i = 0; i < values.length; i++) {
-            hash = (Long.rotateLeft(hash, 23) + arguments.column(i).cellHash(row)) * 0x9E3779B97F4A7C15L;
-        }
-        return (int) (hash >>> (Long.SIZE - SLOT_BITS));
-    }
-
-    private boolean sameArguments(int row, int other) {
-        for (int i = 0; i < values.length; i++) {
-            if (!arguments.column(i).sameCell(row, other)) {
-                return false;
-            }
-        }
-        return true;
-    }
+    
 
     private void callWithRoom(int row) {
         long bytes = 0;
@@ -124,19 +100,16 @@ final class JavaCalls {
             bytes += column.type().isString() ? size : 0;
             product *= size > 1 && size <= Integer.MAX_VALUE ? (double) size : 1;
         }
-        if (bytes > LaneRun.MAX_ROW_BYTES) {
-            throw DuckDbSetup.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
-        }
-        if (bytes <= LARGE_BYTES && (bytes == 0 || !result.type().isString() || product <= LARGE_RESULT_BYTES)) {
-            call(row);
-            return;
-        }
+        if (bytes <= LARGE_BYTES && (bytes == 0 || !result.type().isString() || product <= LARGE_RESULT_BYTES)) { call(row); } else { runLarge(bytes, () -> call(row)); } }
+
+/** @param bytes those of one row's arguments */
+static void runLarge(long bytes, Runnable call) {
+if (bytes > LaneRun.MAX_ROW_BYTES) { throw DuckDbSetup.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES)); }
         while (!Uninterruptibles.tryAcquireUninterruptibly(LARGE_CALLS, CHECK_INTERVAL)) {
             Work.check();
         }
         try {
-            Work.charge(Footprint.ofText(bytes));
-            call(row);
+            Work.charge(Footprint.ofText(bytes)); call.run();
         } finally {
             LARGE_CALLS.release();
         }
@@ -164,7 +137,7 @@ final class JavaCalls {
                 StringCap.check(text.length);
                 result.setBytes(row, text);
             }
-            case STRUCT -> result.setFields(row, (long[]) value);
+            
         }
     }
 

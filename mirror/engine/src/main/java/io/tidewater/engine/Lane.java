@@ -76,7 +76,7 @@ final class Lane implements AutoCloseable {
         // The instance stores nothing that one query's internal error could damage for the others.
         all.put("disable_database_invalidation", "true");
         database = new DuckDatabase(all);
-        DuckDbSetup.functions().forEach(function -> database.register(JavaCalls.of(function)));
+        JavaCalls.all().forEach(database::register);
         try (DuckConnection connection = database.connect()) {
             DuckDbSetup.setUp().forEach(connection::run);
             // DuckDB accepts this one among the options, and then ignores it.

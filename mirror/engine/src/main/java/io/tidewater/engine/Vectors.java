@@ -1,5 +1,7 @@
 package io.tidewater.engine;
 
+import java.util.stream.IntStream;
+import io.tidewater.engine.duckdb.DuckChunk;
 import io.tidewater.engine.duckdb.DuckType;
 import io.tidewater.engine.duckdb.DuckVector;
 import io.tidewater.table.vector.Bits;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies columns between our vectors and DuckDB's. Here a 16-byte value is big-endian; there it is two words. */
 final class Vectors {
     private static final int WIDE = 16;
+private static final int[] EVERY_ROW = IntStream.range(0, DuckChunk.CAPACITY).toArray();
 
     private Vectors() {}
 
@@ -33,12 +36,7 @@ final class Vectors {
                 }
             }
         }
-        long[] nulls = source.nulls();
-        for (int i = 0; nulls != null && i < count; i++) {
-            if (Bits.get(nulls, from + i)) {
-                target.setNull(at + i);
-            }
-        }
+        target.setNulls(at, source.nulls(), from, count);
     }
 
     /** Like {@link #write} for all of a chunk's rows. Strings that repeat stay a dictionary. */
@@ -98,22 +96,33 @@ final class Vectors {
     }
 
     private static BytesVector readStrings(DuckVector source, int rows) {
-        int[] offsets = new int[rows + 1];
-        for (int row = 0; row < rows; row++) {
-            offsets[row + 1] = Math.addExact(offsets[row], source.isNull(row) ? 0 : source.length(row));
-        }
-        byte[] data = new byte[offsets[rows]];
-        for (int row = 0; row < rows; row++) {
-            if (offsets[row + 1] > offsets[row]) {
-                source.copyBytes(row, data, offsets[row]);
-            }
-        }
-        return new BytesVector(data, offsets, null, nulls(source, rows));
-    }
+return readStrings(source, EVERY_ROW, rows, null, nulls(source, rows));
+}
+
+/** Like {@link #read} for strings. Those that repeat become a dictionary. */
+static BytesVector readDistinct(DuckVector whole, int from, int to) {
+ DuckVector source = whole.from(from);
+ int rows = to - from;
+ var repeats = new RepeatedRows(rows, source);
+ int[] codes = new int[rows];
+ int[] firstRows = new int[rows];
+ int entries = 0;
+ for (int row = 0; row < rows; row++) {
+  if (!repeats.areWorthFinding(row)) { return readStrings(source, rows); }
+  int earlier = repeats.earlierLike(row);
+  if (earlier < 0) { firstRows[entries] = row; codes[row] = entries++; } else { codes[row] = codes[earlier]; }
+ }
+ return readStrings(source, firstRows, entries, codes, nulls(source, rows));
+}
+
+private static BytesVector readStrings(DuckVector source, int[] rows, int entries, int @Nullable [] codes, long @Nullable [] nulls) {
+ int[] offsets = new int[entries + 1];
+ for (int i = 0; i < entries; i++) { offsets[i + 1] = Math.addExact(offsets[i], source.isNull(rows[i]) ? 0 : source.length(rows[i])); }
+ return new BytesVector(source.getStrings(rows, offsets), offsets, codes, nulls);
+}
 
     private static long @Nullable [] nulls(DuckVector source, int rows) {
-        long[] nulls = null;
-        for (int row = 0; row < rows; row++) {
+        long[] nulls = null; for (int row = source.mayHaveNulls() ? 0 : rows; row < rows; row++) {
             if (source.isNull(row)) {
                 nulls = nulls == null ? Bits.allocate(rows) : nulls;
                 Bits.set(nulls, row);

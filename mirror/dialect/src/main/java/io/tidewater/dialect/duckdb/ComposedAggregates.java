@@ -58,9 +58,9 @@ final class ComposedAggregates {
             return site.call("#sum_of_texts", Core.relabel(listed(site, site.at(0)), SqlType.TEXT.array()));
         }
         List<Expr> parts = Core.fields(Call.of(
-                FunctionTable.operation("#limbs"),
+                CallTree.IN_PARTS,
                 SqlType.record(Collections.nCopies(NumericSums.PARTS, new SqlType.Field("", SqlType.INT8))),
-                TextForms.print(site.functions(), site.at(0))));
+                site.at(0)));
         SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
         List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
                 .mapToObj(i -> site.cast(site.aggregate(AggregateFunction.SUM, wide, parts.get(i)), SqlType.TEXT))
@@ -69,7 +69,7 @@ final class ComposedAggregates {
                 "#sum_of_limbs",
                 Core.array(SqlType.TEXT, limbs),
                 site.aggregate(AggregateFunction.MAX, SqlType.INT8, parts.get(NumericSums.LIMBS)),
-                site.aggregate(AggregateFunction.BIT_OR, SqlType.INT8, parts.get(NumericSums.LIMBS + 1)));
+                Call.of(Core.COALESCE, SqlType.INT8, site.aggregate(AggregateFunction.BIT_OR, SqlType.INT8, parts.get(NumericSums.LIMBS + 1)), new Expr.Constant(0L, SqlType.INT8)));
     }
 
     private static Expr sumOfIntervals(Site site) {

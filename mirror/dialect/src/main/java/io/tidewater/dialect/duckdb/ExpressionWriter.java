@@ -1,5 +1,6 @@
 package io.tidewater.dialect.duckdb;
 
+import java.util.Optional;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.plan.Aggregate;
@@ -196,18 +197,20 @@ final class ExpressionWriter {
         return "(" + write(in.argument(0)) + " IN (SELECT unnest([" + values + "])))";
     }
 
-    private String call(Call call) {
+    static boolean goesToJava(Call call) {
+Operation operation = call.operation();
+return operation.syntax() == null || (operation.has(Trait.EXPORTED) && !operation.repeatedArguments().stream().map(call::argument).allMatch(e -> e.isKnownEarly() || (Call.size(e) <= CHEAP_SIZE && e.isRepeatable())));
+}
+
+private String call(Call call) {
         Operation operation = call.operation();
         if (isAlwaysNull(call)) {
             return literal(null, call.type());
         }
         sawVolatile |= operation.isVolatile();
         Operation.Syntax syntax = operation.syntax();
-        List<Expr> repeated =
-                operation.repeatedArguments().stream().map(call::argument).toList();
-        boolean cheap =
-                repeated.stream().allMatch(e -> e.isKnownEarly() || (Call.size(e) <= CHEAP_SIZE && e.isRepeatable()));
-        if (syntax == null || (!cheap && operation.has(Trait.EXPORTED))) {
+        Optional<String> tree = CallTree.write(call, this::write);
+if (tree.isPresent()) { return tree.get(); } else if (syntax == null || goesToJava(call)) {
             String arguments = call.children().stream()
                     .map(argument -> Carriers.load(write(argument), argument.type()))
                     .collect(Collectors.joining(", "));

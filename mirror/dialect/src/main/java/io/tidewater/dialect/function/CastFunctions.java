@@ -1,9 +1,11 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.Operation;
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
 import io.tidewater.dialect.plan.PrimitiveBody.Same;
+import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion.Form;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.JsonValue;
@@ -41,7 +43,7 @@ final class CastFunctions {
         table.scalar("#float_to_numeric(float8) numeric")
                 .java((Double number) -> Numerics.ofFloat(number, FLOAT8_DIGITS));
         table.scalar("#rint(float8) float8").ofDouble(Math::rint);
-        table.scalar("#numeric_to_int8(numeric) int8").java((Number number) -> Numerics.finite(number));
+        table.scalar("#numeric_to_int8(numeric) int8").javaOfAll(Form.FINITE.by(a -> Numerics.finite(a.number(0))));
         table.scalar("#decimal_to_float8(numeric) float8")
                 .fast("CAST(CAST($0 AS VARCHAR) AS DOUBLE)")
                 .javaOfAll(new Same());
@@ -72,15 +74,14 @@ final class CastFunctions {
                 .split(
                         "bool int2 int4 int8 numeric float4 float8 oid name char bytea date time timestamp timestamptz interval uuid json jsonb")) {
             SqlType type = SqlType.parse(name);
-            table.scalar("#read_T(text, text) T")
-                    .over(name)
-                    .java((String text, String zone) -> ValueText.parse(text, type, Timestamps.zone(zone)));
+            Operation.Body read = a -> ValueText.parse(a.text(0), type, Timestamps.zone(a.text(1)));
+table.scalar("#read_T(text, text) T").over(name).javaOfAll(type.kind().isNumber() ? Form.FROM_TEXT.by(read) : read);
         }
         for (String name : Splitter.on(' ').split("int2 int4 int8 numeric")) {
             SqlType type = SqlType.parse(name);
             table.scalar("#read_any_T(text) T")
                     .over(name)
-                    .java((String text) -> ValueText.parse(Numerals.respell(text), type, ZoneOffset.UTC));
+                    .javaOfAll(Form.FROM_TEXT.by(a -> ValueText.parse(Numerals.respell(a.text(0)), type, ZoneOffset.UTC)));
         }
         table.scalar("#plain_range(text) text").java((String text) -> Numerals.respellRange(text));
         // Anything but digits is a name.
@@ -98,7 +99,7 @@ final class CastFunctions {
                 .over("int2 int4 int8 oid uuid")
                 .fast("CAST($0 AS VARCHAR)")
                 .java((Object value) -> value.toString());
-        table.scalar("#print(numeric) text").fast("$0").java((Number value) -> Numerics.print(value));
+        table.scalar("#print(numeric) text").fast("$0").javaOfAll(Form.TEXT.by(a -> Numerics.print(a.number(0))));
         table.scalar("#print(bool)").as("CASE WHEN $1 THEN 't' WHEN NOT $1 THEN 'f' END");
         table.scalar("#print(timestamptz, text) text")
                 .java((Long micros, String zone) ->

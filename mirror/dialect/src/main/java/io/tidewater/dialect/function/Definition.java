@@ -161,18 +161,15 @@ final class Definition {
                 table.export(
                         operation,
                         parameterNames(parts).stream().map(SqlType::parse).toList(),
-                        parseResult(result));
+                        SqlType.parse(result));
             }
             table.remember(names(parts).getFirst(), operation);
-            SqlType declared = result.startsWith("E") ? SqlType.UNKNOWN : parseResult(result);
+            SqlType declared = result.startsWith("E") ? SqlType.UNKNOWN : SqlType.parse(result);
             add(parts, site -> Call.of(operation, resultType(result, declared, site), site.arguments()));
         }
     }
 
-    /** The caller of a function that returns a record says what its fields are. */
-    private static SqlType parseResult(String name) {
-        return name.equals("record") ? SqlType.record(List.of()) : SqlType.parse(name);
-    }
+    
 
     /** A wildcard result is taken from the first argument. */
     private static SqlType resultType(String name, SqlType declared, Site site) {

@@ -7,6 +7,7 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
 import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
 import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
+import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion.Form;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Buckets;
 import io.tidewater.dialect.value.NumberFormat;
@@ -38,7 +39,7 @@ final class NumericFunctions {
         table.scalar("*(numeric, numeric)").by(NumericFunctions::product);
         table.scalar("/(numeric, numeric)")
                 .by(site -> ExactQuotients.of(site).orElseGet(() -> site.call("#divide", site.at(0), site.at(1))));
-        table.scalar("#divide(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divide(a, b));
+        table.scalar("#divide(numeric, numeric) numeric").javaOfAll(NumericOperator.DIVIDE);
         table.scalar("% mod(numeric, numeric) numeric").javaOfAll(NumericOperator.REMAINDER);
         table.scalar("div(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divideWhole(a, b));
         table.scalar("-(numeric)").by(site -> signed(site, NEGATE, "#negate"));
@@ -111,19 +112,15 @@ final class NumericFunctions {
         table.scalar("#round(numeric, int4, text) numeric")
                 .javaOfAll(new Rounding(a -> a.whole(1), a -> RoundingMode.valueOf(a.text(2))));
         table.scalar("#rescale(numeric, int4) numeric").javaOfAll(NumericOperator.RESCALE);
-        table.scalar("#fit(numeric, int4, int4) numeric")
-                .java((Number a, Long precision, Long scale) ->
-                        Double.isNaN(a.doubleValue()) ? a : Numerics.fixed(a, precision.intValue(), scale.intValue()));
-        table.scalar("#fit_decimal(numeric, int4, int4) numeric")
-                .java((Number a, Long precision, Long scale) ->
-                        Numerics.fixed(a, precision.intValue(), scale.intValue()));
+        table.scalar("#fit(numeric, int4, int4) numeric").javaOfAll(Form.FITTED.by(a -> a.value(0).equals(Double.NaN) ? a.value(0) : fitted(a)));
+        table.scalar("#fit_decimal(numeric, int4, int4) numeric").javaOfAll(Form.FITTED.by(NumericFunctions::fitted));
         table.scalar("#floor_divide(int8, int8) int8")
                 .both("($0 // $1 - CAST($0 % $1 < 0 AS BIGINT))", new OfLongs(Math::floorDiv));
-        table.scalar("#numeric_key(numeric) text").java((Number a) -> Numerics.key(a));
+        table.scalar("#numeric_key(numeric) text").javaOfAll(Form.KEY.by(a -> Numerics.key(a.number(0))));
         table.scalar("#bound(numeric, int4, int4, text) numeric")
-                .java((Number a, Long precision, Long scale, String mode) ->
-                        Numerics.bound(a, precision.intValue(), scale.intValue(), RoundingMode.valueOf(mode)));
-    }
+                .javaOfAll(Form.BOUND.by(a -> Numerics.bound(a.number(0), (int) a.whole(1), (int) a.whole(2), RoundingMode.valueOf(a.text(3))))); }
+
+private static BigDecimal fitted(Operation.Arguments a) { return Numerics.fixed(a.number(0), (int) a.whole(1), (int) a.whole(2)); }
 
     /** For functions that keep NaN and positive infinity as they are. */
     private static Number unlessNaN(Number value, Function<BigDecimal, Number> function) {

@@ -43,7 +43,9 @@ public enum Comparison {
                 .findFirst();
     }
 
-    public String symbol() {
+    public Operation operation() { return operation; }
+
+public String symbol() {
         return symbol;
     }
 

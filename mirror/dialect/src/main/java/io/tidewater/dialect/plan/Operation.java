@@ -45,7 +45,9 @@ public final class Operation {
             return (Long) value(index);
         }
 
-        public String text(int index) {
+        public Number number(int index) { return (Number) value(index); }
+
+public String text(int index) {
             return (String) value(index);
         }
 

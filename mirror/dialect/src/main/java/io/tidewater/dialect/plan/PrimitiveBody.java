@@ -156,11 +156,32 @@ public sealed interface PrimitiveBody extends Operation.Body {
         }
     }
 
-    enum NumericOperator implements PrimitiveBody {
+    /** A number in another form. The boxed body decides all that is rare, such as errors and values that are not finite. */
+record NumericConversion(Form form, Operation.Body boxed) implements PrimitiveBody {
+ public enum Form {
+  /** {@link Numerics#print}. */
+  TEXT,
+  /** {@link Numerics#key}. */
+  KEY,
+  /** The same value, in the type of the call. */
+  FINITE,
+  /** {@link Numerics#fixed}, by the other arguments. */
+  FITTED,
+  /** {@link Numerics#bound}, by the other arguments. */
+  BOUND,
+  /** What a text spells, in the type of the call. */
+  FROM_TEXT;
+
+  public NumericConversion by(Operation.Body boxed) { return new NumericConversion(this, boxed); }
+ }
+
+ @Override public @Nullable Object apply(Arguments arguments) { return boxed.apply(arguments); }
+}
+
+enum NumericOperator implements PrimitiveBody {
         ADD,
         SUBTRACT,
-        MULTIPLY,
-        REMAINDER,
+        MULTIPLY, DIVIDE, REMAINDER,
         NEGATE,
         ABS,
         /** The same number, shown with as many decimals as the second argument says. */
@@ -173,7 +194,8 @@ public sealed interface PrimitiveBody extends Operation.Body {
                 case ADD -> Numerics.add(first, (Number) arguments.value(1));
                 case SUBTRACT -> Numerics.subtract(first, (Number) arguments.value(1));
                 case MULTIPLY -> Numerics.multiply(first, (Number) arguments.value(1));
-                case REMAINDER -> Numerics.remainder(first, (Number) arguments.value(1));
+                case DIVIDE -> Numerics.divide(first, (Number) arguments.value(1));
+case REMAINDER -> Numerics.remainder(first, (Number) arguments.value(1));
                 case NEGATE -> Numerics.negate(first);
                 case ABS -> Numerics.abs(first);
                 case RESCALE -> Numerics.round(first, arguments.whole(1), RoundingMode.UNNECESSARY);

@@ -21,8 +21,8 @@ public final class Numerics {
     /** PostgreSQL stores four decimal digits in a group, and chooses scales by groups. */
     public static final int GROUP = 4;
 
-    private static final int KEY_EXPONENT_BIAS = 500_000;
-    private static final int KEY_EXPONENT_DIGITS = 6;
+    public static final int KEY_EXPONENT_BIAS = 500_000;
+    public static final int KEY_EXPONENT_DIGITS = 6;
 
     private Numerics() {}
 
@@ -215,9 +215,10 @@ public final class Numerics {
 
     /** The scale at which a quotient has enough significant digits. It may be negative. */
     public static int significantScale(BigDecimal dividend, BigDecimal divisor) {
-        int weight = weight(dividend) - weight(divisor) - (leadingGroup(dividend) <= leadingGroup(divisor) ? 1 : 0);
-        return MIN_DIGITS - weight * GROUP;
-    }
+        return significantScale(weight(dividend) - weight(divisor), leadingGroup(dividend), leadingGroup(divisor)); }
+
+/** The same, from how many more groups the dividend has before its point, and from the leading group of each. */
+public static int significantScale(int moreGroups, int ofDividend, int ofDivisor) { return MIN_DIGITS - (moreGroups - (ofDividend <= ofDivisor ? 1 : 0)) * GROUP; }
 
     public static int leadingGroup(BigDecimal value) {
         return Math.abs(value.scaleByPowerOfTen(-weight(value) * GROUP)

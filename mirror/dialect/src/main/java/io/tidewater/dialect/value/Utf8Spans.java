@@ -1,5 +1,8 @@
 package io.tidewater.dialect.value;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Work;
@@ -11,6 +14,8 @@ public final class Utf8Spans {
     /** Comparing so many bytes is not worth a note to the {@link Work}. */
     static final int SHORT = 32;
 
+private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     /** Gives a number, a truth as 1 or 0, or a {@link #span}. */
     public interface Reader {
         long read(byte[] data, int from, int to);
@@ -18,7 +23,15 @@ public final class Utf8Spans {
 
     private Utf8Spans() {}
 
-    /** A range of bytes as one long. */
+    /** Eight bytes, the first of them lowest. Those beyond the array are zeros. */
+public static long word(byte[] data, int at) {
+ if (at <= data.length - Long.BYTES) { return (long) WORDS.get(data, at); }
+ long word = 0;
+ for (int i = data.length - 1; i >= at; i--) { word = word << Byte.SIZE | (data[i] & 0xff); }
+ return word;
+}
+
+/** A range of bytes as one long. */
     public static long span(int start, int end) {
         return (long) start << Integer.SIZE | end;
     }

@@ -1,5 +1,6 @@
 package io.tidewater.engine.duckdb;
 
+import java.util.stream.LongStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,10 @@ public final class DuckChunk {
         rows = 0;
     }
 
-    public int rows() {
+    static List<DuckType> typesOf(long handle) {
+return LongStream.range(0, Api.DATA_CHUNK_GET_COLUMN_COUNT.call(handle)).mapToObj(i -> DuckType.consume(Api.VECTOR_GET_COLUMN_TYPE.call(Api.DATA_CHUNK_GET_VECTOR.call(handle, i)))).toList(); }
+
+public int rows() {
         return rows;
     }
 

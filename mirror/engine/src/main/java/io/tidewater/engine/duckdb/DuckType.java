@@ -28,7 +28,9 @@ public record DuckType(Kind kind, int precision, int scale) {
         /** Of bigints named {@code f0}, {@code f1} and so on. */
         STRUCT(25, 0),
         UUID(27, 16),
-        NULL(36, 4),
+        /** For a parameter alone. */
+ANY(34, 0),
+NULL(36, 4),
         /** Any other type. Its values cannot be read. */
         OTHER(0, 0);
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Casts between the types that are held as longs, and the ranges of those: what {@link ValueRange#fit} does to boxed values. */
 final class Conversions {
     /** Up to here an integer is exact as a double, and so its quotient by a power of ten is rounded once. */
-    private static final long EXACT_AS_DOUBLE = 1L << Double.PRECISION;
+    static final long EXACT_AS_DOUBLE = 1L << Double.PRECISION;
 
     private Conversions() {}
 

@@ -27,7 +27,8 @@ final class DecimalKernels {
         return switch (operator) {
             case ADD -> aligned(left, right, nulls, Math::addExact);
             case SUBTRACT -> aligned(left, right, nulls, Math::subtractExact);
-            case REMAINDER -> aligned(left, right, nulls, (a, b) -> a % b);
+            case DIVIDE -> null;
+case REMAINDER -> aligned(left, right, nulls, (a, b) -> a % b);
             case MULTIPLY ->
                 LongValues.decimals(
                         in.size(),
@@ -71,7 +72,7 @@ final class DecimalKernels {
         for (int row = 0; row < shown.length; row++) {
             int first = left.shownScale(row & Operands.mask(left));
             int second = right.shownScale(row & Operands.mask(right));
-            shown[row] = (byte) (added ? first + second : Math.max(first, second));
+            shown[row] = checkedShown(added ? first + second : Math.max(first, second));
         }
         return shown;
     }
@@ -80,16 +81,11 @@ final class DecimalKernels {
     private static LongValues showing(LongValues values, LongValues scales, long @Nullable [] nulls) {
         byte[] shown = new byte[values.size()];
         int mask = Operands.mask(scales);
-        int scale = values.scale();
         for (int row = 0; row < shown.length; row++) {
-            if (nulls == null || !Bits.get(nulls, row)) {
-                shown[row] = (byte) checkedScale(scales.values()[row & mask]);
-                scale = Math.max(scale, shown[row]);
-            }
-        }
-        return LongValues.decimals(
-                shown.length, round(values, scale, RoundingMode.UNNECESSARY).values(), nulls, scale, shown);
-    }
+if (nulls == null || !Bits.get(nulls, row)) { shown[row] = checkedShown(scales.values()[row & mask]); } }
+return LongValues.decimals(shown.length, values.values(), nulls, values.scale(), shown); }
+
+private static byte checkedShown(long scale) { if (scale < 0 || scale > Byte.MAX_VALUE) { throw new ArithmeticException(); } return (byte) scale; }
 
     static LongValues round(LongValues values, long wantedScale, RoundingMode mode) {
         int scale = checkedScale(wantedScale);

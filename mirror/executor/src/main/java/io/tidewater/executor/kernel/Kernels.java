@@ -7,6 +7,7 @@ import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.PrimitiveBody;
+import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion;
 import io.tidewater.dialect.plan.PrimitiveBody.Casing;
 import io.tidewater.dialect.plan.PrimitiveBody.Concatenation;
 import io.tidewater.dialect.plan.PrimitiveBody.Extreme;
@@ -39,9 +40,9 @@ final class Kernels {
         SqlType type = call.type();
         if (call.operation().body() instanceof PrimitiveBody body) {
             Kernel unchecked = of(body, call);
-            return body instanceof Same || Representation.of(type).isBytes()
-                    ? unchecked
-                    : in -> unchecked.apply(in) instanceof LongValues result ? Conversions.fit(result, type) : null;
+            Kernel checked = body instanceof Same || Representation.of(type).isBytes() ? unchecked
+ : in -> unchecked.apply(in) instanceof LongValues result ? Conversions.fit(result, type) : null;
+return checked.or(WideKernels.of(body, call));
         } else if (call.isCallOf(Core.NOT)) {
             return in -> booleans(Loops.map((LongValues) in.get(0), truth -> truth ^ 1), in);
         } else if (call.isCallOf(Core.IN_ARRAY)) {
@@ -97,6 +98,7 @@ final class Kernels {
                         ? DecimalKernels.round(values, scale.applyAsLong(in.row(0)), mode.apply(in.row(0)))
                         : null);
             case NumericOperator operator -> in -> DecimalKernels.apply(operator, in);
+case NumericConversion _ -> Kernel.NONE;
         };
     }
 
@@ -116,7 +118,7 @@ final class Kernels {
     }
 
     /**
-     * A loop for a call and the one that is its first argument, where the value between them would have to be boxed. It takes
+     * A loop for a call and the one that is its first argument, where the value between them would cost more than both. It takes
      * the inner call's arguments, and then the outer one's others.
      */
     static @Nullable Kernel ofBoth(Call outer, Call inner) {
@@ -143,7 +145,7 @@ final class Kernels {
         return null;
     }
 
-    private static Kernel withUniformRest(Kernel kernel) {
+    static Kernel withUniformRest(Kernel kernel) {
         return in -> in.areUniformExcept(0) ? kernel.apply(in) : null;
     }
 

@@ -115,14 +115,11 @@ public final class VectorFunction {
     }
 
     private Vector withoutKernel(Operands in) {
-        Operands own = in;
         if (fused != null) {
-            int count = fused.operands().size();
-            own = in.replacingFirst(count, fused.apply(in.first(count)));
-        }
-        Repeats repeats = isVolatile ? null : Repeats.byValue(own);
-        return repeats == null
-                ? RowByRow.compute(call, own)
-                : repeats.spread(RowByRow.compute(call, repeats.distinct()));
+int count = fused.operands().size();
+return alone(call).apply(in.replacingFirst(count, fused.apply(in.first(count))));
+}
+Repeats repeats = isVolatile ? null : Repeats.byValue(in);
+return repeats == null ? RowByRow.compute(call, in) : repeats.spread(RowByRow.compute(call, repeats.distinct()));
     }
 }

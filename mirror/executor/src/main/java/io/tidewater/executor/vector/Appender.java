@@ -8,7 +8,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects values into a vector. It charges nothing: whoever keeps it charges its {@link #retainedBytes}. */
-public abstract sealed class Appender permits LongAppender, DecimalAppender, ByteAppender, BoxedAppender {
+public abstract sealed class Appender permits LongAppender, DecimalAppender, WideAppender, ByteAppender, BoxedAppender {
     final Representation representation;
     int size;
     private long @Nullable [] nulls;

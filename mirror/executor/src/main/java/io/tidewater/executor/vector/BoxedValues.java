@@ -8,7 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An object for each row: intervals, arrays, records, and numerics that do not all fit a long. */
+/** An object for each row: intervals, arrays and records. */
 public final class BoxedValues extends Vector {
     private static final long LARGE_BYTES = 1 << 10;
 

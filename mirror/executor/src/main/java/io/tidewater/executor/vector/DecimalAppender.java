@@ -4,13 +4,13 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Collects numerics: unscaled at the greatest scale so far while all fit a long, and from then on boxed. */
+/** Collects numerics: unscaled at the greatest scale so far while all fit a long, and from then on as {@link WideDecimals}. */
 public final class DecimalAppender extends Appender {
     private long[] unscaled;
     private int scale;
     private boolean hasValue;
     private byte @Nullable [] shownScales;
-    private @Nullable BoxedAppender boxed;
+    private @Nullable WideAppender wide;
 
     public DecimalAppender(int expectedRows) {
         super(Representation.DECIMAL);
@@ -20,36 +20,42 @@ public final class DecimalAppender extends Appender {
     /** Adds {@code digits} times ten to the power of {@code -shownScale}. */
     public void addUnscaled(long digits, int shownScale) {
         if (!tryAdd(digits, shownScale, shownScale)) {
-            addBoxed(BigDecimal.valueOf(digits, shownScale));
+            addWide(BigDecimal.valueOf(digits, shownScale));
         }
     }
 
     @Override
     public void add(@Nullable Object value) {
-        if (boxed != null) {
-            addBoxed(value);
+        if (wide != null) {
+            addWide(value);
         } else if (value == null) {
             reserve(1);
             markNull(size++);
         } else if (value instanceof BigDecimal exact && exact.precision() <= LongValues.MAX_SCALE) {
             addUnscaled(exact.scaleByPowerOfTen(exact.scale()).longValue(), exact.scale());
         } else {
-            addBoxed(value);
+            addWide(value);
         }
     }
 
     @Override
     public void add(Vector from, int row) {
-        if (from.isNull(row)
-                || !(from instanceof LongValues longs
-                        && tryAdd(longs.values()[row], longs.scale(), longs.shownScale(row)))) {
-            add(from.get(row));
-        }
+        if (from.isNull(row)) {
+ add(null);
+} else if (!(from instanceof LongValues longs ? tryAdd(longs.values()[row], longs.scale(), longs.shownScale(row)) : tryNarrow(from, row))) {
+ widened().add(from, row);
+ size++;
+}
+}
+
+private boolean tryNarrow(Vector from, int row) {
+ var value = new Decimal128();
+ return value.load(from, row) && value.fitsLong() && value.shown <= Byte.MAX_VALUE && tryAdd(value.signedLow(), value.scale, value.shown);
     }
 
     @Override
     public void addAll(Vector from) {
-        if (boxed == null
+        if (wide == null
                 && shownScales == null
                 && from instanceof LongValues longs
                 && longs.shownScales() == null
@@ -68,7 +74,7 @@ public final class DecimalAppender extends Appender {
     }
 
     private boolean tryAdd(long digits, int digitsScale, int shownScale) {
-        if (boxed != null || digitsScale < 0 || digitsScale > LongValues.MAX_SCALE) {
+        if (wide != null || digitsScale < 0 || digitsScale > LongValues.MAX_SCALE) {
             return false;
         }
         if (!hasValue) {
@@ -112,14 +118,15 @@ public final class DecimalAppender extends Appender {
         return shownScales;
     }
 
-    private void addBoxed(@Nullable Object value) {
-        if (boxed == null) {
+    private void addWide(@Nullable Object value) {widened().add(value); size++;}
+
+private WideAppender widened() {
+        if (wide == null) {
             Vector soFar = vector();
-            boxed = new BoxedAppender(representation, unscaled.length);
-            boxed.addAll(soFar);
+            wide = new WideAppender(unscaled.length);
+            wide.addAll(soFar);
         }
-        boxed.add(value);
-        size++;
+        return wide;
     }
 
     private void reserve(int more) {
@@ -131,11 +138,11 @@ public final class DecimalAppender extends Appender {
 
     @Override
     public Vector vector() {
-        return boxed != null ? boxed.vector() : LongValues.decimals(size, unscaled, nullsFor(size), scale, shownScales);
+        return wide != null ? wide.vector() : LongValues.decimals(size, unscaled, nullsFor(size), scale, shownScales);
     }
 
     @Override
     public long retainedBytes() {
-        return boxed != null ? boxed.retainedBytes() : vector().retainedBytes();
+        return wide != null ? wide.retainedBytes() : vector().retainedBytes();
     }
 }

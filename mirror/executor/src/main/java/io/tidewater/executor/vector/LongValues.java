@@ -62,7 +62,7 @@ public final class LongValues extends Vector {
         return scale;
     }
 
-    /** None is above {@link #scale}. Null if all equal it. */
+    /** Null if all equal {@link #scale}. A row that shows more decimals has zeros there. */
     public byte @Nullable [] shownScales() {
         return shownScales;
     }
@@ -101,16 +101,23 @@ public final class LongValues extends Vector {
             return new LongValues(representation, times, repeated, Bits.allSet(times));
         }
         int shown = shownScale(row);
-        Arrays.fill(repeated, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
+if (shown > scale) {
+ byte[] allShown = new byte[times];
+ Arrays.fill(allShown, (byte) shown);
+ Arrays.fill(repeated, values[row]);
+ return decimals(times, repeated, null, scale, allShown);
+}
+Arrays.fill(repeated, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
         return new LongValues(representation, times, repeated, null, shown, null);
     }
 
-    @Override
-    LongValues take(int[] rows, long @Nullable [] newNulls) {
-        long[] taken = new long[rows.length];
-        for (int i = 0; i < rows.length; i++) {
-            taken[i] = values[rows[i]];
-        }
+    static long[] gather(long[] values, int[] rows) {
+long[] taken = new long[rows.length];
+for (int i = 0; i < rows.length; i++) { taken[i] = values[rows[i]]; }
+return taken; }
+
+@Override LongValues take(int[] rows, long @Nullable [] newNulls) {
+long[] taken = gather(values, rows);
         byte[] shown = null;
         if (shownScales != null) {
             shown = new byte[rows.length];
@@ -134,7 +141,7 @@ public final class LongValues extends Vector {
     public int compare(int row, Vector other, int otherRow) {
         return other instanceof LongValues longs && scale == longs.scale
                 ? Long.compare(rank(row), longs.rank(otherRow))
-                : ValueOrder.compare(get(row), other.get(otherRow));
+                : WideDecimals.order(this, row, other, otherRow);
     }
 
     @Override

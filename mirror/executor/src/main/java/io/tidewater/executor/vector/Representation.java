@@ -17,7 +17,7 @@ public enum Representation {
     DATE,
     /** {@link LongValues}: the bits of a double. */
     FLOAT,
-    /** Unscaled {@link LongValues} if all of a vector's numerics fit them, and otherwise {@link BoxedValues}. */
+    /** Unscaled {@link LongValues} if all of a vector's numerics fit them, and otherwise {@link WideDecimals}. */
     DECIMAL,
     /** {@link ByteValues}: UTF-8. */
     TEXT,

@@ -37,46 +37,21 @@ public final class StoredColumns {
     }
 
     private static Vector numerics(BytesVector column, SqlType type) {
-        var numerics = new DecimalAppender(column.size());
-        for (int row = 0; row < column.size(); row++) {
-            if (column.isNull(row)) {
-                numerics.add(null);
-            } else if (type.isFixed()) {
-                long high = (long) WORDS.get(column.data(), column.start(row));
-                long low = (long) WORDS.get(column.data(), column.start(row) + Long.BYTES);
-                if (high == low >> 63) {
-                    numerics.addUnscaled(low, type.scale());
-                } else {
-                    numerics.add(new BigDecimal(new BigInteger(column.get(row)), type.scale()));
-                }
-            } else if (!addShort(column, row, numerics)) {
-                numerics.add(Numerics.parse(column.text(row)));
-            }
-        }
-        return numerics.vector();
-    }
-
-    /** Reads PostgreSQL's text for a finite numeric whose digits surely fit a long. */
-    private static boolean addShort(BytesVector column, int row, DecimalAppender numerics) {
-        byte[] text = column.data();
-        int start = column.start(row);
-        int end = column.end(row);
-        if (end - start > LongValues.MAX_SCALE) {
-            return false;
-        }
-        boolean negative = text[start] == '-';
-        long digits = 0;
-        int scale = 0;
-        for (int at = negative ? start + 1 : start; at < end; at++) {
-            if (text[at] == '.') {
-                scale = end - at - 1;
-            } else if (text[at] >= '0' && text[at] <= '9') {
-                digits = 10 * digits + text[at] - '0';
-            } else {
-                return false;
-            }
-        }
-        numerics.addUnscaled(negative ? -digits : digits, scale);
-        return true;
-    }
+int size = column.size();
+var numerics = new WideAppender(size);
+var value = new Decimal128();
+for (int row = 0; row < size; row++) {
+ if (column.isNull(row)) {
+  numerics.add(null);
+ } else if (type.isFixed()) {
+  int start = column.start(row);
+  numerics.addDigits((long) WORDS.get(column.data(), start), (long) WORDS.get(column.data(), start + Long.BYTES), type.scale(), type.scale());
+ } else if (DecimalText.read(column.data(), column.start(row), column.end(row), value)) {
+  numerics.addDecimal(value);
+ } else {
+  numerics.add(Numerics.parse(column.text(row)));
+ }
+}
+return numerics.narrowest();
+}
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows hash and compare as the dialect's keys need: numbers by value, with NaN greatest and one zero, and bytes in their
  * unsigned order. For a collation, an enum or an interval, the plan has a key in place of the value.
  */
-public abstract sealed class Vector permits LongValues, ByteValues, BoxedValues {
+public abstract sealed class Vector permits LongValues, WideDecimals, ByteValues, BoxedValues {
     final Representation representation;
     final int size;
     final long @Nullable [] nulls;
