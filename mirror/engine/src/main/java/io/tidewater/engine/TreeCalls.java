@@ -1,5 +1,7 @@
 package io.tidewater.engine;
 
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.executor.vector.NumericTexts;
 import io.tidewater.executor.expression.ExpressionCompiler;
 import io.tidewater.dialect.plan.Expr;
@@ -99,8 +101,10 @@ final class TreeCalls {
         for (Expr leaf : leaves) {
             DuckVector column = arguments.column(columns.size() + 1);
             if (leaf.isKnownEarly()) {
-                columns.add(StoredColumns.read(Vectors.read(column, from, from + 1), leaf.type()));
-                uniform.put(leaf, columns.getLast().get(0));
+boolean carried = leaf.type().is(Kind.ARRAY);
+columns.add(StoredColumns.read(Vectors.read(column, from, from + 1), carried ? SqlType.TEXT : leaf.type()));
+Object value = columns.getLast().get(0);
+uniform.put(leaf, carried && value != null ? Carriers.read(value, leaf.type()) : value);
             } else {
                 columns.add(StoredColumns.read(leaf.type().is(Kind.TEXT) ? Vectors.readDistinct(column, from, to) : Vectors.read(column, from, to), leaf.type()));
             }

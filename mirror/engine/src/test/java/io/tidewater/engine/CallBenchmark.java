@@ -97,7 +97,7 @@ final class CallBenchmark {
                         .collect(Collectors.joining(", ", "CREATE TABLE t AS SELECT ", " FROM range(" + rows + ") r(i)")));
                 QUERIES.lines().filter(wanted.asPredicate()).forEach(query -> {
                     duck.run("PREPARE q AS " + overTable(Translator.translate(query, List.of(), ZoneOffset.UTC, catalog)));
-                    System.out.printf("%7.1f ns  %s%n", (double) leastNanos(duck, Math.max(4, 1_000_000 / (rows + 500))) / rows, query);
+                    System.out.printf("%7.1f ns  %s%n", (double) leastNanos(duck, Math.max(4, 3_000_000 / (rows + 500))) / rows, query);
                 });
             }
         }

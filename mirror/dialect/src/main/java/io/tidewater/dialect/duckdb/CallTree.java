@@ -43,7 +43,10 @@ public record CallTree(Expr root, List<Expr> leaves) {
 
     static final Operation IN_PARTS = Operation.of("sum_parts", null);
 
-    private static final int MAX_CALLS = 32;
+    /** Only for a leaf that is the same in all rows. It crosses as its {@linkplain Carriers carrier}. */
+private static final SqlType TEXTS = SqlType.TEXT.array();
+
+private static final int MAX_CALLS = 32;
     private static final String VARYING = "row";
     private static final String UNIFORM = "all";
     private static final Set<Operation> CASTS = Set.of(Core.CONVERT, Core.WIDEN, Core.RELABEL);
@@ -77,7 +80,7 @@ public record CallTree(Expr root, List<Expr> leaves) {
         List<String> word = Splitter.on(':').splitToList(words.next());
         String name = word.getFirst();
         int number = Integer.parseInt(word.get(1));
-        SqlType type = word.size() > 3 ? SqlType.numeric(Integer.parseInt(word.get(2)), Integer.parseInt(word.get(3))) : SqlType.of(Kind.valueOf(word.get(2)));
+        SqlType type = word.size() > 3 ? SqlType.numeric(Integer.parseInt(word.get(2)), Integer.parseInt(word.get(3))) : word.get(2).equals(Kind.ARRAY.name()) ? TEXTS : SqlType.of(Kind.valueOf(word.get(2)));
         if (name.equals(VARYING) || name.equals(UNIFORM)) {
             if (number == leaves.size()) {
                 leaves.add(name.equals(VARYING) ? new Slot(type) : new Expr.Parameter(number, type));
@@ -114,7 +117,7 @@ public record CallTree(Expr root, List<Expr> leaves) {
                 && ExpressionWriter.goesToJava(call)
                 && call.operation().body() instanceof PrimitiveBody
                 && canCross(call.type()) && !call.type().is(Kind.DATE)
-                && call.children().stream().allMatch(argument -> canCross(argument.type()));
+                && call.children().stream().allMatch(argument -> canCross(argument.type()) || (argument.isKnownEarly() && argument.type().equals(TEXTS)));
     }
 
     /** A cast that DuckDB could make too, but that costs Java next to nothing. */
@@ -169,7 +172,7 @@ public record CallTree(Expr root, List<Expr> leaves) {
 
         String arguments(Function<Expr, String> leafWriter) {
             return leaves.stream()
-                    .map(leaf -> Carriers.cast(leafWriter.apply(leaf), leaf.type().engineName()))
+                    .map(leaf -> leaf.type().equals(TEXTS) ? Carriers.load(leafWriter.apply(leaf), TEXTS) : Carriers.cast(leafWriter.apply(leaf), leaf.type().engineName()))
                     .collect(Collectors.joining(", ", "('" + String.join(" ", words) + "', ", ")"));
         }
     }

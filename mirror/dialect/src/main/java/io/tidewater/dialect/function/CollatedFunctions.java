@@ -121,7 +121,7 @@ public final class CollatedFunctions {
 
     /** The arguments of any function. A regular expression's pattern gets to say which collation it is under. */
     static List<Expr> arguments(Functions functions, String name, List<Expr> arguments) {
-        boolean regex = name.startsWith("regexp_");
+        boolean regex = name.startsWith("regexp_") || name.startsWith("#regexp_");
         if (!regex && !SEARCHES.contains(name)) {
             return arguments;
         }

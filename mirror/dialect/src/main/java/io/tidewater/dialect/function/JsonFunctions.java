@@ -1,5 +1,11 @@
 package io.tidewater.dialect.function;
 
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import io.tidewater.dialect.value.Utf8Spans;
+import io.tidewater.dialect.value.JsonSpans;
+import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -25,26 +31,8 @@ final class JsonFunctions {
 
     static void define(FunctionTable table) {
         for (String type : List.of("json", "jsonb")) {
-            table.scalar("->(T, text) T")
-                    .over(type)
-                    .java((String json, String key) ->
-                            json(JsonValue.parse(json).member(key)));
-            table.scalar("->(T, int4) T")
-                    .over(type)
-                    .java((String json, Long index) -> json(element(type, json, index)));
-            table.scalar("#>(T, text[]) T")
-                    .over(type)
-                    .java((String json, List<@Nullable String> path) -> json(at(json, path)));
-            table.scalar("->>(T, text) text")
-                    .over(type)
-                    .java((String json, String key) ->
-                            text(JsonValue.parse(json).member(key)));
-            table.scalar("->>(T, int4) text")
-                    .over(type)
-                    .java((String json, Long index) -> text(element(type, json, index)));
-            table.scalar("#>>(T, text[]) text")
-                    .over(type)
-                    .java((String json, List<@Nullable String> path) -> text(at(json, path)));
+            extraction(table, type, false);
+extraction(table, type, true);
             table.scalar("T_extract_path(T, text, text...)")
                     .over(type)
                     .by(site -> site.call("#>", site.at(0), path(site)));
@@ -62,10 +50,10 @@ final class JsonFunctions {
         table.scalar("#jsonb_key(jsonb) text")
                 .java((String json) -> JsonValue.parse(json).key());
         table.scalar("@>(jsonb, jsonb) bool")
-                .java((String json, String other) -> JsonValue.parse(json).contains(JsonValue.parse(other)));
+                .javaOfAll(new TextTest(a -> JsonSpans.contains(JsonValue.parse(a.text(1)))));
         table.scalar("<@(jsonb, jsonb)").as("$2 @> $1");
         table.scalar("? jsonb_exists(jsonb, text) bool")
-                .java((String json, String key) -> JsonValue.parse(json).hasKey(key));
+                .javaOfAll(new TextTest(a -> JsonSpans.hasKey(a.text(1))));
         table.scalar("?| jsonb_exists_any(jsonb, text[]) bool")
                 .java((String json, List<@Nullable String> keys) ->
                         keys.stream().filter(Objects::nonNull).anyMatch(JsonValue.parse(json)::hasKey));
@@ -74,7 +62,16 @@ final class JsonFunctions {
                         keys.stream().filter(Objects::nonNull).allMatch(JsonValue.parse(json)::hasKey));
     }
 
-    private static void sets(FunctionTable table, String type) {
+    private static void extraction(FunctionTable table, String type, boolean asText) {
+ boolean binary = type.equals("jsonb");
+ 
+ BiConsumer<String, Function<Operation.Arguments, Utf8Spans.Reader>> define = (signature, finder) -> table.scalar(signature.formatted(asText ? ">>" : ">", asText ? "text" : "T")).over(type).javaOfAll(new TextRewrite(a -> JsonSpans.extracting(finder.apply(a), asText, binary)));
+ define.accept("-%s(T, text) %s", a -> JsonSpans.member(a.text(1), binary));
+ define.accept("-%s(T, int4) %s", a -> element(a.whole(1), binary));
+ define.accept("#%s(T, text[]) %s", a -> JsonSpans.path(a.list(1), binary));
+}
+
+private static void sets(FunctionTable table, String type) {
         table.scalar("#elements(T) T[]")
                 .over(type)
                 .java((String json) ->
@@ -102,19 +99,10 @@ final class JsonFunctions {
     }
 
     /** A jsonb stores a scalar as an array of one, and lets that show here. */
-    private static Optional<JsonValue> element(String type, String json, long index) {
-        JsonValue value = JsonValue.parse(json);
-        return JsonValue.parse(type.equals("jsonb") && value.isScalar() ? "[" + json + "]" : json)
-                .element(index);
-    }
-
-    private static Optional<JsonValue> at(String json, List<@Nullable String> path) {
-        JsonValue value = JsonValue.parse(json);
-        if (path.isEmpty() && value.isScalar() && !json.startsWith(value.json())) {
-            throw PgException.unsupported("an empty path into a json scalar that starts with blanks");
-        }
-        return value.at(path);
-    }
+    private static Utf8Spans.Reader element(long index, boolean binary) {
+ Utf8Spans.Reader element = JsonSpans.element(index);
+ return binary && (index == 0 || index == -1) ? (data, from, to) -> data[from] == '{' || data[from] == '[' ? element.read(data, from, to) : Utf8Spans.span(from, to) : element;
+}
 
     private static Expr pairs(Site site, String then) {
         Expr values = Expr.Each.of(site.call("#values", site.at(0)), value -> site.inline("$1" + then, value));
@@ -146,7 +134,5 @@ final class JsonFunctions {
         return found.map(JsonValue::json).orElse(null);
     }
 
-    private static @Nullable String text(Optional<JsonValue> found) {
-        return found.map(JsonValue::text).orElse(null);
-    }
+    
 }

@@ -1,5 +1,9 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.value.Utf8Spans;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -59,8 +63,8 @@ final class PatternFunctions {
             table.scalar(name + "(text, text)").as(name + "($1, $2, '')");
         }
         table.scalar("regexp_like(text, text, text) bool")
-                .java((String s, String regex, String flags) ->
-                        single(regex, flags).isFoundIn(s));
+                .javaOfAll(new TextTest(a -> { Regex regex = single(a.text(1), a.text(2));
+return (data, from, to) -> regex.isFoundIn(new String(data, from, to - from, UTF_8)) ? 1 : 0; }));
         table.scalar("regexp_match(text, text, text) text[]")
                 .java((String s, String regex, String flags) ->
                         Iterables.getFirst(single(regex, flags).captures(s), null));
@@ -69,7 +73,8 @@ final class PatternFunctions {
                 .java((String s, String regex, String flags) -> Regex.of(regex, flags).captures(s).stream()
                         .map(groups -> PgArray.of(groups).toString())
                         .toList());
-        table.scalar("substring(text, text)").as("(regexp_match($1, $2))[1]");
+        table.scalar("substring(text, text)").as("\"#regexp_capture\"($1, $2)");
+table.scalar("#regexp_capture(text, text) text").javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Regex.of(a.text(1), "")::firstCapture)));
         table.scalar("regexp_count(text, text) int4")
                 .java((String s, String regex) -> Regex.of(regex, "").count(s));
         for (String name : List.of("regexp_substr", "regexp_instr")) {
@@ -79,17 +84,16 @@ final class PatternFunctions {
         table.scalar("regexp_substr(text, text, int4, int4) text")
                 .java((String s, String regex, Long start, Long n) -> Regex.of(regex, "")
                         .match(s, start, n)
-                        .map(MatchResult::group)
+                        .map(match -> match.group(0))
                         .orElse(null));
         table.scalar("regexp_instr(text, text, int4, int4) int4")
                 .java((String s, String regex, Long start, Long n) -> Regex.of(regex, "")
                         .match(s, start, n)
-                        .map(match -> 1 + s.codePointCount(0, match.start()))
+                        .map(match -> 1 + s.codePointCount(0, match.start(0)))
                         .orElse(0));
         table.scalar("regexp_replace(text, text, text)").as("regexp_replace($1, $2, $3, '')");
         table.scalar("regexp_replace(text, text, text, text) text")
-                .java((String s, String regex, String replacement, String flags) ->
-                        Regex.of(regex, flags).replace(s, replacement));
+                .javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Regex.of(a.text(1), a.text(3)).replacing(a.text(2))::apply)));
         table.scalar("regexp_split_to_array(text, text, text) text[]")
                 .java((String s, String regex, String flags) ->
                         single(regex, flags).split(s));

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
@@ -43,18 +44,18 @@ final class TextFunctions {
                 .both("CAST(strlen($0) AS INTEGER)", new TextMeasure(_ -> (_, from, to) -> (long) to - from, false));
         table.scalar("bit_length(T)").over("text bytea").as("octet_length($1) * 8");
         table.scalar("reverse(text) text")
-                .java((String s) -> new StringBuilder(s).reverse().toString());
+                .javaOfAll(new TextRewrite(_ -> Utf8Spans::reverse));
         table.scalar("repeat(text, int4) text").java((String s, Long count) -> Texts.repeat(s, count));
         table.scalar("replace(text, text, text) text")
-                .java((String s, String from, String to) -> Texts.replace(s, from, to));
+                .javaOfAll(new TextRewrite(a -> Utf8Spans.replacing(a.bytes(1), a.bytes(2))));
         table.scalar("translate(text, text, text) text")
-                .java((String s, String from, String to) -> Texts.translate(s, from, to));
+                .javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Texts.translating(a.text(1), a.text(2))::apply)));
         table.scalar("lpad(text, int4)").as("lpad($1, $2, ' ')");
         table.scalar("rpad(text, int4)").as("rpad($1, $2, ' ')");
         table.scalar("lpad(text, int4, text) text")
-                .java((String s, Long length, String fill) -> Texts.pad(s, length, fill, true));
+                .javaOfAll(new TextRewrite(a -> Utf8Spans.padding(a.whole(1), a.bytes(2), true)));
         table.scalar("rpad(text, int4, text) text")
-                .java((String s, Long length, String fill) -> Texts.pad(s, length, fill, false));
+                .javaOfAll(new TextRewrite(a -> Utf8Spans.padding(a.whole(1), a.bytes(2), false)));
         table.scalar("strpos position(text, text) int4")
                 .both("CAST(strpos($0, $1) AS INTEGER)", new TextMeasure(a -> Utf8Spans.position(a.bytes(1)), false));
         table.scalar("starts_with ^@(text, text)")

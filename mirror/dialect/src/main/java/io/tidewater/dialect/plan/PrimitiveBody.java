@@ -101,7 +101,17 @@ public sealed interface PrimitiveBody extends Operation.Body {
         }
     }
 
-    /** A text in one case, by the collation whose fingerprint is the second argument. */
+    /** A truth, as 1 or 0, that is read from the first argument's bytes. Unlike a {@link TextMeasure}, it may fail. */
+record TextTest(Function<Arguments, Utf8Spans.Reader> given) implements PrimitiveBody {
+ @Override public Object apply(Arguments arguments) { return new TextMeasure(given, true).apply(arguments); }
+}
+
+/** A text that is made from the first argument's bytes. */
+record TextRewrite(Function<Arguments, Utf8Spans.Writer> given) implements PrimitiveBody {
+ @Override public @Nullable Object apply(Arguments arguments) { return Utf8Spans.written(arguments.text(0), given.apply(arguments)); }
+}
+
+/** A text in one case, by the collation whose fingerprint is the second argument. */
     record Casing(boolean upper) implements PrimitiveBody {
         public Collation collation(Arguments arguments) {
             return Collation.find(arguments.text(1)).orElseThrow();

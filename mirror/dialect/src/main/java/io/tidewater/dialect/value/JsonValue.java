@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
@@ -99,60 +100,20 @@ public record JsonValue(String json) {
 
     /** Of equal keys the last counts. */
     public Optional<JsonValue> member(String key) {
-        JsonValue found = null;
-        for (int start = 1; isObject() && start < json.length(); ) {
-            int colon = endOfPart(start);
-            if (json.charAt(colon) != ':') {
-                break;
-            }
-            int end = endOfPart(colon + 1);
-            Work.step(end - start);
-            if (isKey(json.indexOf('"', start) + 1, json.lastIndexOf('"', colon), key)) {
-                found = parse(json.substring(colon + 1, end));
-            }
-            start = end + 1;
-        }
-        return Optional.ofNullable(found);
-    }
+        byte[] bytes = json.getBytes(UTF_8);
+Work.step(bytes.length);
+long found = JsonSpans.member(key, false).read(bytes, 0, bytes.length);
+return found == JsonSpans.NONE ? Optional.empty() : Optional.of(JsonSpans.value(bytes, Utf8Spans.start(found), Utf8Spans.end(found))); }
 
-    /** Whether the text between two quotes stands for the key. */
-    private boolean isKey(int from, int to, String key) {
-        return json.indexOf('\\', from, to) < 0
-                ? to - from == key.length() && json.startsWith(key, from)
-                : new JsonValue(json.substring(from - 1, to + 1)).unquoted().equals(key);
-    }
-
-    /** A negative index counts from the end. */
-    public Optional<JsonValue> element(long index) {
-        List<JsonValue> elements = elements();
-        long at = index < 0 ? elements.size() + index : index;
-        return at >= 0 && at < elements.size() ? Optional.of(elements.get((int) at)) : Optional.empty();
-    }
-
-    public Optional<JsonValue> at(List<@Nullable String> path) {
-        Optional<JsonValue> found = Optional.of(this);
-        for (String step : path) {
-            found = step == null ? Optional.empty() : found.flatMap(value -> value.step(step));
-        }
-        return found;
-    }
-
-    private Optional<JsonValue> step(String step) {
-        return isArray() && step.matches("\\s*[+-]?\\d{1,18}") ? element(Long.parseLong(step.strip())) : member(step);
-    }
-
-    /** Whether the key is one of an object's, or a string in an array, or this string. */
-    public boolean hasKey(String key) {
-        var quoted = new JsonValue(quote(key));
-        return member(key).isPresent() || elements().contains(quoted) || equals(quoted);
-    }
+/** See {@link JsonSpans#hasKey}. */
+public boolean hasKey(String key) { byte[] bytes = json.getBytes(UTF_8); Work.step(bytes.length); return JsonSpans.hasKey(key).read(bytes, 0, bytes.length) != 0; }
 
     /** jsonb's {@code @>}. At the top an array also contains each of its scalars. */
     public boolean contains(JsonValue other) {
         return (isArray() && other.isScalar()) ? holds(new JsonValue("[" + other.json + "]")) : holds(other);
     }
 
-    private boolean holdsBriefly(JsonValue other) {
+    boolean holdsBriefly(JsonValue other) {
         Work.step(json.length());
         return Work.briefly(() -> holds(other));
     }

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import java.util.function.UnaryOperator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -27,14 +28,18 @@ public final class Regex {
 
     private static final long STEPS_PER_CHAR = 100;
     private static final long STEPS_BETWEEN_CHECKS = 1 << 10;
+    /** Making the tables takes about as long as so many searches without them. */
+static final int SEARCHES_BEFORE_TABLES = 500;
+
+private static final int BYTES_OF_TABLES = 48 << 10;
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
-    /** A function that is built on another adds a second one. */
+
+/** A function that is built on another adds a second one. */
     private static final Pattern DIRECTORS = Pattern.compile("\\*{3}(\\p{XDigit}+):(?:\\*{3}\\1:)*");
 
     private static final Cache<List<String>, Regex> COMPILED = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
-            .<List<String>, Regex>weigher((_, regex) -> Ints.saturatedCast(4096
-                    + (long) Regex.BYTES_PER_COMPILED_CHARACTER
+            .<List<String>, Regex>weigher((_, regex) -> Ints.saturatedCast((regex.tables == null ? 4096 : Regex.BYTES_OF_TABLES) + (long) Regex.BYTES_PER_COMPILED_CHARACTER
                             * regex.pattern.pattern().length()))
             .executor(Runnable::run)
             .build();
@@ -46,7 +51,36 @@ public final class Regex {
     private final boolean unclearExtent;
     private final @Nullable String unclearGroups;
 
-    private Regex(String directed, String flags) {
+    private final List<String> key;
+
+/** Threads may miss each other's counts. */
+private int searches;
+
+private volatile @Nullable AsciiRegex tables;
+
+/** Where a match and its groups lie in a text. */
+public static final class Match {
+ private final String text;
+ private final int[] bounds;
+
+ private Match(String text, int[] bounds) { this.text = text; this.bounds = bounds; }
+
+ private Match(String text, MatchResult found) {
+  this(text, new int[2 * (found.groupCount() + 1)]);
+  for (int group = 0; group <= groupCount(); group++) { bounds[2 * group] = found.start(group); bounds[2 * group + 1] = found.end(group); }
+ }
+
+ public int start(int group) { return bounds[2 * group]; }
+
+ int end(int group) { return bounds[2 * group + 1]; }
+
+ int groupCount() { return bounds.length / 2 - 1; }
+
+ public @Nullable String group(int group) { return start(group) < 0 ? null : text.substring(start(group), end(group)); }
+}
+
+Regex(String directed, String flags) {
+key = List.of(directed, flags);
         Matcher directors = DIRECTORS.matcher(directed);
         Optional<Collation> named = directors.lookingAt() ? Collation.find(directors.group(1)) : Optional.empty();
         String source = named.isPresent() ? directed.substring(directors.end()) : directed;
@@ -72,12 +106,11 @@ public final class Regex {
     }
 
     public static Regex of(String source, String flags) {
-        List<String> key = List.of(source, flags);
-        Regex regex = COMPILED.getIfPresent(key);
+        Regex regex = COMPILED.getIfPresent(List.of(source, flags));
         if (regex == null) {
             // Not within the cache, where others would wait for it and could not be stopped.
             regex = new Regex(source, flags);
-            COMPILED.put(key, regex);
+            COMPILED.put(regex.key, regex);
         }
         return regex;
     }
@@ -88,72 +121,91 @@ public final class Regex {
     }
 
     public boolean isFoundIn(String text) {
-        collation.require(syntax.classes(), text);
-        return guarded(() ->
-                pattern.matcher(new Metered(text)).useTransparentBounds(true).find());
-    }
+ AsciiRegex quick = tablesFor(text);
+ return quick != null ? quick.isFoundIn(text) : guarded(() -> pattern.matcher(new Metered(text)).useTransparentBounds(true).find());
+}
 
-    /** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
-    public List<List<@Nullable String>> captures(String text) {
-        requireClearGroups();
-        return matches(text, 0, global)
-                .map(match -> {
-                    List<@Nullable String> groups = new ArrayList<>();
-                    for (int i = Math.min(1, match.groupCount()); i <= match.groupCount(); i++) {
-                        Work.charge(2 * Footprint.ofText(match.end(i) - match.start(i)));
-                        groups.add(match.group(i));
-                    }
-                    return groups;
-                })
-                .toList();
-    }
+/** Null if Java is to search the text. */
+private @Nullable AsciiRegex tablesFor(String text) {
+ if (searches < SEARCHES_BEFORE_TABLES && ++searches == SEARCHES_BEFORE_TABLES) {
+  tables = AsciiRegex.of(syntax.java(), c -> collation.covers(syntax.classes(), Character.toString(c))).orElse(null);
+  COMPILED.put(key, this);
+ }
+ AsciiRegex quick = tables;
+ if (quick != null && quick.canRead(text)) { return quick; }
+ collation.require(syntax.classes(), text);
+ return null;
+}
 
-    /** The n-th match from the character at {@code start}, both counted from 1. */
-    public Optional<MatchResult> match(String text, long start, long n) {
-        if (start < 1 || n < 1) {
-            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "a position or count must be at least 1");
-        }
-        return start - 1 > text.codePointCount(0, text.length())
-                ? Optional.empty()
-                : matches(text, text.offsetByCodePoints(0, (int) start - 1), n > 1)
-                        .skip(n - 1)
-                        .findFirst();
-    }
+/** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
+public List<List<@Nullable String>> captures(String text) {
+ List<List<@Nullable String>> all = new ArrayList<>();
+ var search = new Search(text, 0, true);
+ for (Match match = search.next(); match != null; match = global ? search.next() : null) {
+  List<@Nullable String> groups = new ArrayList<>();
+  for (int i = Math.min(1, match.groupCount()); i <= match.groupCount(); i++) {
+   Work.charge(2 * Footprint.ofText(match.end(i) - match.start(i)));
+   groups.add(match.group(i));
+  }
+  all.add(groups);
+ }
+ return all;
+}
 
-    public int count(String text) {
-        return (int) matches(text, 0, true).count();
-    }
+public @Nullable String firstCapture(String text) {
+ Match match = new Search(text, 0, true).next();
+ return match == null ? null : match.group(Math.min(1, match.groupCount()));
+}
 
-    public String replace(String text, String replacement) {
-        var out = new StringBuilder();
-        int copied = 0;
-        if (GROUP_REFERENCE.matcher(replacement).find()) {
-            requireClearGroups();
-        }
-        for (MatchResult match : (Iterable<MatchResult>) matches(text, 0, global)::iterator) {
-            out.append(text, copied, match.start());
-            expand(replacement, match, out);
-            copied = match.end();
-        }
-        return out.append(text, copied, text.length()).toString();
-    }
+/** The n-th match from the character at {@code start}, both counted from 1. It may lack its groups. */
+public Optional<Match> match(String text, long start, long n) {
+ if (start < 1 || n < 1) { throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "a position or count must be at least 1"); }
+ else if (start - 1 > text.codePointCount(0, text.length())) { return Optional.empty(); }
+ var search = new Search(text, text.offsetByCodePoints(0, (int) start - 1), false);
+ Match match = search.next();
+ for (long i = 1; i < n && match != null; i++) { match = search.next(); }
+ return Optional.ofNullable(match);
+}
 
-    /** Empty matches at either end, or right after another match, do not split. */
-    public List<String> split(String text) {
-        List<String> parts = new ArrayList<>();
-        int from = 0;
-        for (MatchResult match : (Iterable<MatchResult>) matches(text, 0, true)::iterator) {
-            if (match.start() < text.length() && match.end() > from) {
-                Work.charge(Footprint.OBJECT);
-                parts.add(text.substring(from, match.start()));
-                from = match.end();
-            }
-        }
-        parts.add(text.substring(from));
-        return parts;
-    }
+public int count(String text) {
+ int count = 0;
+ for (var search = new Search(text, 0, false); search.next() != null; ) { count++; }
+ return count;
+}
 
-    private void requireClearGroups() {
+/** What replaces the first match in a text, or with the flag g each. */
+public UnaryOperator<String> replacing(String replacement) {
+ boolean withGroups = GROUP_REFERENCE.matcher(replacement).find();
+ return text -> {
+  var out = new StringBuilder();
+  int copied = 0;
+  var search = new Search(text, 0, withGroups);
+  for (Match match = search.next(); match != null; match = global ? search.next() : null) {
+   out.append(text, copied, match.start(0));
+   expand(replacement, match, out);
+   copied = match.end(0);
+  }
+  return out.append(text, copied, text.length()).toString();
+ };
+}
+
+/** Empty matches at either end, or right after another match, do not split. */
+public List<String> split(String text) {
+ List<String> parts = new ArrayList<>();
+ int from = 0;
+ var search = new Search(text, 0, false);
+ for (Match match; (match = search.next()) != null; ) {
+  if (match.start(0) < text.length() && match.end(0) > from) {
+   Work.charge(Footprint.OBJECT);
+   parts.add(text.substring(from, match.start(0)));
+   from = match.end(0);
+  }
+ }
+ parts.add(text.substring(from));
+ return parts;
+}
+
+private void requireClearGroups() {
         if (unclearGroups != null) {
             throw PgException.unsupported("extracting " + unclearGroups);
         }
@@ -170,7 +222,7 @@ public final class Regex {
                 : null;
     }
 
-    private static void expand(String replacement, MatchResult match, StringBuilder out) {
+    private static void expand(String replacement, Match match, StringBuilder out) {
         for (int at = 0; at < replacement.length(); at++) {
             char c = replacement.charAt(at);
             int reference = c == '\\' && at + 1 < replacement.length()
@@ -179,7 +231,7 @@ public final class Regex {
             int before = out.length();
             if (reference < 0 || reference > 9) {
                 out.append(c);
-            } else if (reference <= match.groupCount() && match.group(reference) != null) {
+            } else if (reference <= match.groupCount() && match.start(reference) >= 0) {
                 out.append(match.group(reference));
             }
             Texts.checkLength(out.length());
@@ -188,30 +240,41 @@ public final class Regex {
         }
     }
 
-    /** Each is found only when it is asked for. */
-    private Stream<MatchResult> matches(String text, int start, boolean all) {
-        collation.require(syntax.classes(), text);
-        if (unclearExtent) {
-            throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy");
-        }
-        Matcher matcher =
-                pattern.matcher(new Metered(text)).useTransparentBounds(true).useAnchoringBounds(false);
-        return Stream.iterate(
-                        find(matcher, text, start),
-                        Optional::isPresent,
-                        last -> last.filter(_ -> all)
-                                .flatMap(match -> find(
-                                        matcher,
-                                        text,
-                                        match.end() > match.start() ? match.end() : after(text, match.end()))))
-                .map(Optional::orElseThrow);
-    }
+    /** The matches in one text. Each is found only when it is asked for. */
+private final class Search {
+ private final String text;
+ private final boolean withGroups;
+ private final @Nullable AsciiRegex quick;
+ private @Nullable Matcher matcher;
+ private int from;
 
-    private Optional<MatchResult> find(Matcher matcher, String text, int from) {
-        return guarded(() -> from <= text.length() && matcher.find(from)
-                ? Optional.of(syntax.canRunLong() ? shortest(matcher, text) : longest(matcher, text))
-                : Optional.empty());
-    }
+ Search(String text, int start, boolean withGroups) {
+  if (withGroups) { requireClearGroups(); }
+  this.text = text;
+  this.withGroups = withGroups;
+  from = start;
+  quick = tablesFor(text);
+  if (unclearExtent) { throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy"); }
+ }
+
+ @Nullable Match next() {
+  Match match = from > text.length() ? null : find();
+  if (match != null) { from = match.end(0) > match.start(0) ? match.end(0) : after(text, match.end(0)); }
+  return match;
+ }
+
+ private @Nullable Match find() {
+  if (quick != null && text.length() <= AsciiRegex.MAX_LENGTH_FOR_EXTENTS) {
+   long extent = quick.extent(text, from);
+   if (extent < 0) { return null; }
+   int[] bounds = quick.bounds(text, extent, withGroups);
+   if (bounds != null) { return new Match(text, bounds); }
+  }
+  Matcher java = matcher != null ? matcher : pattern.matcher(new Metered(text)).useTransparentBounds(true).useAnchoringBounds(false);
+  matcher = java;
+  return guarded(() -> java.find(from)) ? new Match(text, guarded(() -> syntax.canRunLong() ? shortest(java, text) : longest(java, text))) : null;
+ }
+}
 
     private static MatchResult shortest(Matcher matcher, String text) {
         MatchResult first = matcher.toMatchResult();

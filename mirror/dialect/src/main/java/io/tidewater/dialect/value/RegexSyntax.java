@@ -47,7 +47,7 @@ final class RegexSyntax {
      * Always matches, but asks the text for its length if the matcher's bounds are transparent. One follows each choice,
      * so that backtracking which reads no character can be counted too.
      */
-    private static final String PROBE = "(?=)";
+    static final String PROBE = "(?=)";
 
     private static final int LONG_SOURCE = 1000;
 

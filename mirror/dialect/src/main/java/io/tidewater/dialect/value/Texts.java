@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import java.util.function.UnaryOperator;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
@@ -76,30 +77,8 @@ public final class Texts {
         return text.repeat((int) Math.max(count, 0));
     }
 
-    public static String pad(String text, long length, String fill, boolean onLeft) {
-        long missing = length - length(text);
-        if (missing <= 0 || fill.isEmpty()) {
-            return slice(text, 1, length + 1);
-        }
-        String padding = slice(repeat(fill, Math.ceilDiv(missing, length(fill))), 1, missing + 1);
-        return onLeft ? padding + text : text + padding;
-    }
-
-    public static String replace(String text, String from, String to) {
-        if (from.isEmpty()) {
-            return text;
-        }
-        var out = new StringBuilder();
-        int copied = 0;
-        long added = 0;
-        for (int found; (found = find(text, from, copied)) >= 0; copied = found + from.length()) {
-            added += to.length();
-            checkLength(added);
-            Work.charge(BYTES_PER_BUILT_CHARACTER * (long) to.length());
-            out.append(text, copied, found).append(to);
-        }
-        return out.append(text, copied, text.length()).toString();
-    }
+    private static String pad(String text, long length, boolean onLeft) {
+return Objects.requireNonNull(Utf8Spans.written(text, Utf8Spans.padding(length, new byte[] {' '}, onLeft))); }
 
     /** {@link String#indexOf} can take the product of the two lengths, and cannot be stopped. */
     private static int find(String text, String part, int from) {
@@ -121,21 +100,20 @@ public final class Texts {
         return String.join(separator, parts);
     }
 
-    public static String translate(String text, String from, String to) {
+    public static UnaryOperator<String> translating(String from, String to) {
         Map<Integer, Integer> places = new HashMap<>();
         int[] sources = from.codePoints().toArray();
         for (int i = 0; i < sources.length; i++) {
             Work.charge(places.putIfAbsent(sources[i], i) == null ? 2 * Footprint.OBJECT : 0);
         }
         int[] targets = to.codePoints().toArray();
-        var out = new StringBuilder(text.length());
+        return text -> { var out = new StringBuilder(text.length());
         text.codePoints().forEach(c -> {
             int index = places.getOrDefault(c, -1);
             if (index < targets.length) {
                 out.appendCodePoint(index < 0 ? c : targets[index]);
             }
-        });
-        return out.toString();
+        }); return out.toString(); };
     }
 
     public static List<String> split(String text, String separator) {
@@ -185,7 +163,7 @@ public final class Texts {
             String text = formatted(specifier.group(4), arguments.get(next - 1), quoteAll);
             int width = Math.max(length(text), Integer.parseInt("0" + specifier.group(3)));
             Work.charge(BYTES_PER_BUILT_CHARACTER * (long) width);
-            checkLength(out.append(pad(text, width, " ", specifier.group(2).isEmpty()))
+            checkLength(out.append(pad(text, width, specifier.group(2).isEmpty()))
                     .length());
         }
         return specifier.appendTail(out).toString();

@@ -1,5 +1,7 @@
 package io.tidewater.executor.kernel;
 
+import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
@@ -40,7 +42,7 @@ final class Kernels {
         SqlType type = call.type();
         if (call.operation().body() instanceof PrimitiveBody body) {
             Kernel unchecked = of(body, call);
-            Kernel checked = body instanceof Same || Representation.of(type).isBytes() ? unchecked
+            Kernel checked = body instanceof Same || body instanceof TextTest || Representation.of(type).isBytes() ? unchecked
  : in -> unchecked.apply(in) instanceof LongValues result ? Conversions.fit(result, type) : null;
 return checked.or(WideKernels.of(body, call));
         } else if (call.isCallOf(Core.NOT)) {
@@ -84,7 +86,9 @@ return checked.or(WideKernels.of(body, call));
                 isTest
                         ? Kernel.NONE
                         : withUniformRest(in -> TextKernels.measure((ByteValues) in.get(0), given.apply(in.row(0))));
-            case TextPart(var given) ->
+            case TextTest(var given) -> withUniformRest(in -> booleans(TextKernels.measure((ByteValues) in.get(0), given.apply(in.row(0))).values(), in));
+case TextRewrite(var given) -> withUniformRest(in -> TextKernels.rewrite((ByteValues) in.get(0), given.apply(in.row(0))));
+case TextPart(var given) ->
                 withUniformRest(in -> TextKernels.parts((ByteValues) in.get(0), given.apply(in.row(0))));
             case Casing casing ->
                 withUniformRest(in -> casing.collation(in.row(0)).casesAsciiPlainly()

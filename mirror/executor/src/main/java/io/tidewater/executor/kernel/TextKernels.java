@@ -1,5 +1,7 @@
 package io.tidewater.executor.kernel;
 
+import io.tidewater.dialect.value.Utf8Builder;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.executor.vector.ByteValues;
@@ -32,11 +34,7 @@ final class TextKernels {
                 int start = texts.start(row);
                 int end = texts.end(row);
                 out[row] = reader.read(texts.data(), start, end);
-                unnoted += end - start;
-                if (unnoted > BYTES_BETWEEN_STEPS) {
-                    Work.step(unnoted);
-                    unnoted = 0;
-                }
+                unnoted = noted(unnoted + end - start);
             }
         }
         return new LongValues(Representation.INTEGER, out.length, out, texts.nulls());
@@ -56,7 +54,28 @@ final class TextKernels {
         return new ByteValues(Representation.TEXT, spans.length, data, offsets, spans.length, null, texts.nulls());
     }
 
-    /** Null unless all the text is ASCII. */
+    static ByteValues rewrite(ByteValues texts, Utf8Spans.Writer writer) {
+ int size = texts.size();
+ int[] offsets = new int[size + 1];
+ long[] nulls = Bits.allocate(size);
+ var out = new Utf8Builder();
+ long unnoted = 0;
+ for (int row = 0; row < size; row++) {
+  if (texts.isNull(row) || !writer.write(texts.data(), texts.start(row), texts.end(row), out)) { Bits.set(nulls, row); }
+  offsets[row + 1] = out.length();
+  unnoted = noted(unnoted + length(texts, row));
+ }
+ return new ByteValues(Representation.TEXT, size, out.data(), offsets, size, null, Bits.count(nulls) == 0 ? null : nulls);
+}
+
+/** Returns the bytes that the {@link Work} has still not heard of. */
+private static long noted(long bytes) {
+ if (bytes <= BYTES_BETWEEN_STEPS) { return bytes; }
+ Work.step(bytes);
+ return 0;
+}
+
+/** Null unless all the text is ASCII. */
     static @Nullable Vector asciiCase(ByteValues texts, boolean upper) {
         ByteValues copy = parts(texts, (_, from, to) -> Utf8Spans.span(from, to));
         byte[] data = copy.data();
