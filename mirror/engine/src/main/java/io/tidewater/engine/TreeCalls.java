@@ -1,5 +1,9 @@
 package io.tidewater.engine;
 
+import java.util.Arrays;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.stream.IntStream;
+import java.util.function.Function;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.executor.vector.NumericTexts;
@@ -95,22 +99,37 @@ final class TreeCalls {
         Work.backTo(0);
     }
 
-    private Vector evaluate(DuckChunk arguments, int from, int to) {
-        List<Vector> columns = new ArrayList<>();
-        Map<Expr, @Nullable Object> uniform = new HashMap<>();
-        for (Expr leaf : leaves) {
-            DuckVector column = arguments.column(columns.size() + 1);
-            if (leaf.isKnownEarly()) {
-boolean carried = leaf.type().is(Kind.ARRAY);
-columns.add(StoredColumns.read(Vectors.read(column, from, from + 1), carried ? SqlType.TEXT : leaf.type()));
-Object value = columns.getLast().get(0);
-uniform.put(leaf, carried && value != null ? Carriers.read(value, leaf.type()) : value);
-            } else {
-                columns.add(StoredColumns.read(leaf.type().is(Kind.TEXT) ? Vectors.readDistinct(column, from, to) : Vectors.read(column, from, to), leaf.type()));
-            }
-        }
-        return expression.evaluate(new RowBatch(to - from, columns), new Evaluation(Evaluator.OF_CONSTANTS.knowing(uniform)));
-    }
+    /** Rows that repeat are computed once. */
+private Vector evaluate(DuckChunk arguments, int from, int to) {
+ int size = to - from;
+ var repeats = new RepeatedRows(size, IntStream.range(0, leaves.size()).filter(leaf -> !leaves.get(leaf).isKnownEarly()).mapToObj(leaf -> arguments.column(leaf + 1).from(from)).toArray(DuckVector[]::new));
+ int[] places = new int[size];
+ int[] firstRows = new int[size];
+ int count = 0;
+ for (int row = 0; row < size; row++) {
+  if (!repeats.areWorthFinding(row)) { return evaluate(arguments, size, column -> Vectors.read(column, from, to)); }
+  int earlier = repeats.earlierLike(row);
+  firstRows[count] = from + row;
+  places[row] = earlier < 0 ? count++ : places[earlier];
+ }
+ int[] distinct = Arrays.copyOf(firstRows, count);
+ return evaluate(arguments, count, column -> Vectors.read(column, distinct)).take(places);
+}
+
+private Vector evaluate(DuckChunk arguments, int size, Function<DuckVector, ColumnVector> reader) {
+ List<Vector> columns = new ArrayList<>();
+ Map<Expr, @Nullable Object> uniform = new HashMap<>();
+ for (Expr leaf : leaves) {
+  DuckVector column = arguments.column(columns.size() + 1);
+  if (leaf.isKnownEarly()) {
+   boolean carried = leaf.type().is(Kind.ARRAY);
+   columns.add(StoredColumns.read(Vectors.read(column, 0, 1), carried ? SqlType.TEXT : leaf.type()));
+   Object value = columns.getLast().get(0);
+   uniform.put(leaf, carried && value != null ? Carriers.read(value, leaf.type()) : value);
+  } else { columns.add(StoredColumns.read(reader.apply(column), leaf.type())); }
+ }
+ return expression.evaluate(new RowBatch(size, columns), new Evaluation(Evaluator.OF_CONSTANTS.knowing(uniform)));
+}
 
     private static void write(Vector values, DuckVector results, int at) {
         int size = values.size();

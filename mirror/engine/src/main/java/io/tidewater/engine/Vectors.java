@@ -96,29 +96,21 @@ private static final int[] EVERY_ROW = IntStream.range(0, DuckChunk.CAPACITY).to
     }
 
     private static BytesVector readStrings(DuckVector source, int rows) {
-return readStrings(source, EVERY_ROW, rows, null, nulls(source, rows));
+return readStrings(source, EVERY_ROW, rows, nulls(source, rows));
 }
 
-/** Like {@link #read} for strings. Those that repeat become a dictionary. */
-static BytesVector readDistinct(DuckVector whole, int from, int to) {
- DuckVector source = whole.from(from);
- int rows = to - from;
- var repeats = new RepeatedRows(rows, source);
- int[] codes = new int[rows];
- int[] firstRows = new int[rows];
- int entries = 0;
- for (int row = 0; row < rows; row++) {
-  if (!repeats.areWorthFinding(row)) { return readStrings(source, rows); }
-  int earlier = repeats.earlierLike(row);
-  if (earlier < 0) { firstRows[entries] = row; codes[row] = entries++; } else { codes[row] = codes[earlier]; }
- }
- return readStrings(source, firstRows, entries, codes, nulls(source, rows));
+/** Copies these rows, which ascend. */
+static ColumnVector read(DuckVector source, int[] rows) {
+ if (!source.type().isString()) { return read(source, 0, rows[rows.length - 1] + 1).take(rows); }
+ return readStrings(source, rows, rows.length, Bits.take(nulls(source, rows[rows.length - 1] + 1), rows));
 }
 
-private static BytesVector readStrings(DuckVector source, int[] rows, int entries, int @Nullable [] codes, long @Nullable [] nulls) {
- int[] offsets = new int[entries + 1];
- for (int i = 0; i < entries; i++) { offsets[i + 1] = Math.addExact(offsets[i], source.isNull(rows[i]) ? 0 : source.length(rows[i])); }
- return new BytesVector(source.getStrings(rows, offsets), offsets, codes, nulls);
+private static BytesVector readStrings(DuckVector source, int[] rows, int count, long @Nullable [] nulls) {
+ int[] offsets = new int[count + 1];
+ for (int i = 0, end = 0; i < count; i++) {
+  end = Math.addExact(end, nulls != null && Bits.get(nulls, i) ? 0 : source.length(rows[i]));
+  offsets[i + 1] = end; }
+ return new BytesVector(source.getStrings(rows, offsets), offsets, null, nulls);
 }
 
     private static long @Nullable [] nulls(DuckVector source, int rows) {

@@ -1,5 +1,9 @@
 package io.tidewater.dialect.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.IntStream;
+import com.google.common.base.CharMatcher;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -11,16 +15,13 @@ final class AsciiRegex {
     private final RegexProgram program;
     private final RegexAutomaton searching;
     private final RegexAutomaton anchored;
-    private final boolean[] known;
+    private final CharMatcher unknown;
 
     private AsciiRegex(RegexProgram program, RegexAutomaton searching, RegexAutomaton anchored, IntPredicate isKnown) {
         this.program = program;
         this.searching = searching;
         this.anchored = anchored;
-        known = new boolean[RegexProgram.ASCII];
-        for (int c = 0; c < known.length; c++) {
-            known[c] = isKnown.test(c);
-        }
+        unknown = CharMatcher.anyOf(IntStream.range(1, RegexProgram.ASCII).filter(isKnown.negate()).mapToObj(Character::toString).collect(Collectors.joining())).precomputed();
     }
 
     /** @param isKnown whether the source is known to put a character into the same classes */
@@ -29,21 +30,17 @@ final class AsciiRegex {
                 .flatMap(searching -> RegexAutomaton.of(program, false).map(anchored -> new AsciiRegex(program, searching, anchored, isKnown))));
     }
 
-    boolean canRead(String text) {
-        for (int at = 0; at < text.length(); at++) {
-            if (text.charAt(at) >= known.length || !known[text.charAt(at)]) {
-                return false;
-            }
-        }
-        return true;
-    }
+    /** Null unless it can search the text. */
+byte @Nullable [] bytesOf(String text) {
+ byte[] bytes = text.getBytes(UTF_8);
+ return bytes.length == text.length() && unknown.matchesNoneOf(text) ? bytes : null; }
 
-    boolean isFoundIn(String text) {
+    boolean isFoundIn(byte[] text) {
         return searching.end(text, 0, false) >= 0;
     }
 
     /** The {@linkplain Utf8Spans#span span} of the first match, or -1. */
-    long extent(String text, int from) {
+    long extent(byte[] text, int from) {
         int earliestEnd = searching.end(text, from, false);
         for (int start = from; start <= earliestEnd; start++) {
             int end = anchored.end(text, start, true);
@@ -55,7 +52,7 @@ final class AsciiRegex {
     }
 
     /** See {@link RegexProgram#groupBounds}. */
-    int @Nullable [] bounds(String text, long extent, boolean withGroups) {
+    int @Nullable [] bounds(byte[] text, long extent, boolean withGroups) {
         int start = Utf8Spans.start(extent);
         int end = Utf8Spans.end(extent);
         return withGroups && program.groupCount() > 0 ? program.groupBounds(text, start, end) : new int[] {start, end};

@@ -121,21 +121,14 @@ key = List.of(directed, flags);
     }
 
     public boolean isFoundIn(String text) {
- AsciiRegex quick = tablesFor(text);
- return quick != null ? quick.isFoundIn(text) : guarded(() -> pattern.matcher(new Metered(text)).useTransparentBounds(true).find());
-}
+ return new Search(text, 0, false).findsAny(); }
 
-/** Null if Java is to search the text. */
-private @Nullable AsciiRegex tablesFor(String text) {
+private @Nullable AsciiRegex tablesIfDue() {
  if (searches < SEARCHES_BEFORE_TABLES && ++searches == SEARCHES_BEFORE_TABLES) {
   tables = AsciiRegex.of(syntax.java(), c -> collation.covers(syntax.classes(), Character.toString(c))).orElse(null);
   COMPILED.put(key, this);
  }
- AsciiRegex quick = tables;
- if (quick != null && quick.canRead(text)) { return quick; }
- collation.require(syntax.classes(), text);
- return null;
-}
+ return tables; }
 
 /** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
 public List<List<@Nullable String>> captures(String text) {
@@ -245,7 +238,11 @@ private final class Search {
  private final String text;
  private final boolean withGroups;
  private final @Nullable AsciiRegex quick;
- private @Nullable Matcher matcher;
+ 
+/** Null if Java is to search the text. */
+private final byte @Nullable [] ascii;
+
+private @Nullable Matcher matcher;
  private int from;
 
  Search(String text, int start, boolean withGroups) {
@@ -253,25 +250,33 @@ private final class Search {
   this.text = text;
   this.withGroups = withGroups;
   from = start;
-  quick = tablesFor(text);
-  if (unclearExtent) { throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy"); }
- }
+  quick = tablesIfDue();
+ascii = quick == null ? null : quick.bytesOf(text);
+if (ascii == null) { collation.require(syntax.classes(), text); }
+}
 
- @Nullable Match next() {
+boolean findsAny() { return quick != null && ascii != null ? quick.isFoundIn(ascii) : guarded(() -> matcher().find()); }
+
+private Matcher matcher() {
+ if (matcher == null) { matcher = pattern.matcher(new Metered(text)).useTransparentBounds(true).useAnchoringBounds(false); }
+ return matcher;
+}
+
+@Nullable Match next() {
+if (unclearExtent) { throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy"); }
   Match match = from > text.length() ? null : find();
   if (match != null) { from = match.end(0) > match.start(0) ? match.end(0) : after(text, match.end(0)); }
   return match;
  }
 
  private @Nullable Match find() {
-  if (quick != null && text.length() <= AsciiRegex.MAX_LENGTH_FOR_EXTENTS) {
-   long extent = quick.extent(text, from);
+  if (quick != null && ascii != null && ascii.length <= AsciiRegex.MAX_LENGTH_FOR_EXTENTS) {
+   long extent = quick.extent(ascii, from);
    if (extent < 0) { return null; }
-   int[] bounds = quick.bounds(text, extent, withGroups);
+   int[] bounds = quick.bounds(ascii, extent, withGroups);
    if (bounds != null) { return new Match(text, bounds); }
   }
-  Matcher java = matcher != null ? matcher : pattern.matcher(new Metered(text)).useTransparentBounds(true).useAnchoringBounds(false);
-  matcher = java;
+  Matcher java = matcher();
   return guarded(() -> java.find(from)) ? new Match(text, guarded(() -> syntax.canRunLong() ? shortest(java, text) : longest(java, text))) : null;
  }
 }

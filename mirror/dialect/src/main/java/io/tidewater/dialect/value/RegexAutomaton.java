@@ -49,7 +49,7 @@ final class RegexAutomaton {
         for (int c = 0; c < classes.length; c++) {
             var taking = new BitSet();
             for (int step = 0; step < steps.size(); step++) {
-                taking.set(step, steps.get(step).characters().get(c));
+                taking.set(step, steps.get(step).takes(c));
             }
             if (!takers.contains(taking)) {
                 takers.add(taking);
@@ -108,20 +108,18 @@ final class RegexAutomaton {
     }
 
     /** Where the shortest or the longest match ends, or -1. */
-    int end(String text, int start, boolean longest) {
-        int row = start == 0 ? 0 : laterStart;
-        int end = -1;
-        for (int at = start; at < text.length(); at++) {
-            if (table[row] >= ACCEPTS) {
-                if (table[row] == FAILS) {
-                    return end;
-                } else if (!longest) {
-                    return at;
-                }
-                end = at;
-            }
-            row = table[row + 1 + classes[text.charAt(at)]];
-        }
-        return table[row] == ACCEPTS || table[row] == ACCEPTS_AT_END ? text.length() : end;
-    }
+    int end(byte[] text, int start, boolean longest) {
+ int row = start == 0 ? 0 : laterStart;
+ int end = -1;
+ for (int at = start; table[row] != FAILS; at++) {
+  if (table[row] == ACCEPTS && !longest) { return at; }
+  // While the row stays the same, no look into the table has to wait for the one before.
+  int next = row;
+  while (at < text.length && (next = table[row + 1 + classes[text[at]]]) == row) { at++; }
+  if (at == text.length) { return table[row] == OPEN ? end : at; }
+  end = table[row] == ACCEPTS ? at : end;
+  row = next;
+ }
+ return end;
+}
 }

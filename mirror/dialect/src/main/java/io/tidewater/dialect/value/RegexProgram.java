@@ -36,7 +36,10 @@ final class RegexProgram {
         ACCEPT
     }
 
-    record Step(Action action, int next, int other, BitSet characters) {}
+    /** @param low a bit for each of the first 64 characters that it takes */
+record Step(Action action, int next, int other, long low, long high) {
+ boolean takes(int character) { return (((character < Long.SIZE ? low : high) >>> character) & 1) != 0; }
+}
 
     /** @param emitter adds its steps ahead of the given one, and returns the first of them */
     private record Part(IntUnaryOperator emitter, boolean canBeEmpty) {}
@@ -81,43 +84,47 @@ final class RegexProgram {
     }
 
     /** The start and end of each group, in the first way to match just this part of the text. Null if that takes many tries. */
-    int @Nullable [] groupBounds(String text, int start, int end) {
+    int @Nullable [] groupBounds(byte[] text, int start, int end) {
         int[] bounds = new int[2 * (groups + 1)];
         Arrays.fill(bounds, -1);
         bounds[0] = start;
         bounds[1] = end;
-        // Pairs of a step and a position to go back to, or of a bound's complement and its former value.
-        int[] undo = new int[64];
-        int size = 0;
-        int position = start;
-        for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
-            Step step = steps.get(index);
-            index = step.next;
-            undo = size < undo.length ? undo : Arrays.copyOf(undo, 2 * size);
-            boolean holds = switch (step.action) {
-                case TAKE -> position < end && step.characters.get(text.charAt(position++));
-                case CHOOSE -> {
-                    undo[size++] = step.other;
-                    undo[size++] = position;
-                    yield true;
-                }
-                case MARK -> {
-                    undo[size++] = ~step.other;
-                    undo[size++] = bounds[step.other];
-                    bounds[step.other] = position;
-                    yield true;
-                }
-                case AT_START -> position == 0;
-                case AT_END -> position == text.length();
-                case ACCEPT -> position == end;
-            };
-            if (!holds) {
-                for (size -= 2; undo[size] < 0; size -= 2) {
-                    bounds[~undo[size]] = undo[size + 1];
-                }
-                index = undo[size];
-                position = undo[size + 1];
-            } else if (step.action == Action.ACCEPT) {
+        // Threes of a step and the first and last position to go back to, or of a bound's complement and its former value.
+int[] undo = new int[24];
+int size = 0;
+int position = start;
+for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
+ Step step = steps.get(index);
+ Step next = steps.get(step.next);
+ boolean isRun = next.action == Action.TAKE && next.next == index;
+ index = step.next;
+ undo = size < undo.length ? undo : Arrays.copyOf(undo, 2 * size);
+ boolean holds = switch (step.action) {
+  case TAKE -> position < end && step.takes(text[position++]);
+  case CHOOSE -> {
+   undo[size++] = step.other;
+   undo[size++] = position;
+   for (; isRun && position < end && next.takes(text[position]); position++) { tries++; }
+   undo[size++] = position;
+   yield !isRun;
+  }
+  case MARK -> {
+   undo[size] = ~step.other;
+   undo[size + 1] = bounds[step.other];
+   size += 3;
+   bounds[step.other] = position;
+   yield true;
+  }
+  case AT_START -> position == 0;
+  case AT_END -> position == text.length;
+  case ACCEPT -> position == end;
+ };
+ if (!holds) {
+  for (; undo[size - 3] < 0; size -= 3) { bounds[~undo[size - 3]] = undo[size - 2]; }
+  index = undo[size - 3];
+  position = undo[size - 1]--;
+  size -= position == undo[size - 2] ? 3 : 0;
+ } else if (step.action == Action.ACCEPT) {
                 return bounds;
             }
         }
@@ -177,7 +184,7 @@ final class RegexProgram {
 
     private int loop(Part once, int next) {
         int choice = add(Action.CHOOSE, 0, next);
-        steps.set(choice, new Step(Action.CHOOSE, once.emitter.applyAsInt(choice), next, new BitSet()));
+        steps.set(choice, new Step(Action.CHOOSE, once.emitter.applyAsInt(choice), next, 0, 0));
         return choice;
     }
 
@@ -196,7 +203,8 @@ final class RegexProgram {
         Matcher one = Pattern.compile(oneCharacter(), Pattern.DOTALL).matcher("");
         var characters = new BitSet(ASCII);
         IntStream.range(0, ASCII).filter(c -> one.reset(Character.toString(c)).matches()).forEach(characters::set);
-        return new Part(next -> add(new Step(Action.TAKE, next, 0, characters)), false);
+        long[] words = Arrays.copyOf(characters.toLongArray(), 2);
+return new Part(next -> add(new Step(Action.TAKE, next, 0, words[0], words[1])), false);
     }
 
     private Part restOfGroup() {
@@ -228,7 +236,7 @@ final class RegexProgram {
     }
 
     private int add(Action action, int next, int other) {
-        return add(new Step(action, next, other, new BitSet()));
+        return add(new Step(action, next, other, 0, 0));
     }
 
     private int add(Step step) {

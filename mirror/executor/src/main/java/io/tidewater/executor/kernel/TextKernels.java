@@ -1,5 +1,8 @@
 package io.tidewater.executor.kernel;
 
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
 import io.tidewater.dialect.value.Utf8Builder;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.base.Work;
@@ -16,7 +19,11 @@ final class TextKernels {
     /** Many rows can share one long text, so it is bytes that are counted between two notes to the {@link Work}. */
     private static final int BYTES_BETWEEN_STEPS = 1 << 16;
 
-    private TextKernels() {}
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+private static final long ONES = 0x0101010101010101L;
+private static final long TOP_BITS = ONES << 7;
+
+private TextKernels() {}
 
     /** The rows that pass a test which fails for no text. Null rows may be among them. */
     static int[] select(ByteValues texts, Utf8Spans.Reader test) {
@@ -79,16 +86,16 @@ private static long noted(long bytes) {
     static @Nullable Vector asciiCase(ByteValues texts, boolean upper) {
         ByteValues copy = parts(texts, (_, from, to) -> Utf8Spans.span(from, to));
         byte[] data = copy.data();
-        int first = upper ? 'a' : 'A';
-        int last = upper ? 'z' : 'Z';
-        int seen = 0;
-        for (int at = 0; at < data.length; at++) {
-            int letter = data[at];
-            int inRange = ((first - 1 - letter) & (letter - last - 1)) >> Byte.SIZE;
-            data[at] = (byte) (letter ^ (inRange & ('a' - 'A')));
-            seen |= letter;
-        }
-        return seen < 0 ? null : copy;
+        long fromFirst = ONES * (0x80 - (upper ? 'a' : 'A'));
+long pastLast = ONES * (0x7f - (upper ? 'z' : 'Z'));
+long seen = 0;
+for (int at = 0; at < copy.offsets()[copy.size()]; at += Long.BYTES) {
+ long word = (long) WORDS.get(data, at);
+ // The top bit of a letter's byte is set in only one of the sums. Shifted, it is the bit of its case.
+ WORDS.set(data, at, word ^ ((((word + fromFirst) ^ (word + pastLast)) & TOP_BITS) >>> 2));
+ seen |= word;
+}
+return (seen & TOP_BITS) != 0 ? null : copy;
     }
 
     /** @param nulls the rows whose result is null. In the others, a null operand counts as empty. */
@@ -122,9 +129,10 @@ private static long noted(long bytes) {
         return texts.isNull(row) ? 0 : texts.end(row) - texts.start(row);
     }
 
-    private static byte[] allocate(int[] offsets) {
+    /** With room for a last whole word. */
+private static byte[] allocate(int[] offsets) {
         int length = offsets[offsets.length - 1];
         Work.charge(length);
-        return new byte[length];
+        return new byte[Math.addExact(length, Long.BYTES)];
     }
 }

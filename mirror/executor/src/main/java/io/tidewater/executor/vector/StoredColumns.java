@@ -37,6 +37,8 @@ public final class StoredColumns {
     }
 
     private static Vector numerics(BytesVector column, SqlType type) {
+WideDecimals usual = type.isFixed() ? null : DecimalText.readShort(column);
+if (usual != null) { return usual.narrowed(); }
 int size = column.size();
 var numerics = new WideAppender(size);
 var value = new Decimal128();
