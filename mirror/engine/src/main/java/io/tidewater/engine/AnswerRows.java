@@ -66,7 +66,7 @@ public final class AnswerRows implements Result.Rows {
             case TIMESTAMP -> base == PgType.TIMESTAMP || base == PgType.TIMESTAMPTZ;
             case BLOB -> base == PgType.BYTEA;
             case UUID -> base == PgType.UUID;
-            case STRUCT, OTHER -> false;
+            case STRUCT, ANY, OTHER -> false;
         };
         if (!fits) {
             throw new PgException(
