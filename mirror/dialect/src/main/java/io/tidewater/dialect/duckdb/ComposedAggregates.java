@@ -28,7 +28,7 @@ final class ComposedAggregates {
         var site = new Site(functions, call.arguments(), call.clauses());
         return switch (call.function()) {
             // DuckDB's sum is of a wider type.
-            case SUM -> Call.of(Core.CONVERT, call.type(), call);
+            case SUM -> NarrowProducts.sumInParts(call).orElseGet(() -> Call.of(Core.CONVERT, call.type(), call));
             case NUMERIC_SUM -> sumOfNumerics(site);
             case INTERVAL_SUM -> sumOfIntervals(site);
             case MIN -> extreme(call, AggregateFunction.ARG_MIN);

@@ -49,7 +49,7 @@ final class Detours extends PlanMapper {
         };
     }
 
-    private static boolean dropsDecimals(Call call) {
+    static boolean dropsDecimals(Call call) {
         boolean rounds = call.isCallOf(Core.CONVERT) || call.operation().body() instanceof Rounding;
         return rounds
                 && call.argument(0).type().isFixed()
