@@ -1,6 +1,5 @@
 package io.tidewater.dialect;
 
-import io.tidewater.dialect.value.NumericSums;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -20,8 +19,6 @@ public record JavaFunction(
         Carrier result,
         BiFunction<Integer, Object, Object> reader,
         Function<Object[], @Nullable Object> body) {
-
-    
 
     /** A DuckDB type, and the class of its values in Java. */
     public enum Carrier {

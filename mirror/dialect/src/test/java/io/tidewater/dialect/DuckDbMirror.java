@@ -1,16 +1,15 @@
 package io.tidewater.dialect;
 
-import io.tidewater.dialect.plan.Evaluator;
-import java.util.regex.MatchResult;
-import io.tidewater.dialect.duckdb.CallTree;
-import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.value.NumericSums;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import io.tidewater.dialect.duckdb.CallTree;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.duckdb.DuckDbSetup;
+import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.NumericSums;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgsql.PgException;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -53,9 +53,9 @@ import org.duckdb.DuckDBWritableVector;
 class DuckDbMirror implements AutoCloseable {
     private static final Pattern TREE = Pattern.compile(CallTree.PREFIX + "\\w+\\('([^']*)', ");
 
-final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+    final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
     private final Map<String, Relation.Table> tables = new HashMap<>();
-private final Map<String, String> treeMacros = new HashMap<>();
+    private final Map<String, String> treeMacros = new HashMap<>();
 
     DuckDbMirror(Connection postgres) throws SQLException {
         for (JavaFunction function : DuckDbSetup.functions()) {
@@ -278,36 +278,60 @@ private final Map<String, String> treeMacros = new HashMap<>();
     }
 
     /** The driver has no functions of any arguments, so each tree gets its own. Those run the boxed bodies. */
-private synchronized String macroFor(MatchResult call) {
- return treeMacros.computeIfAbsent(call.group(), text -> {
-  String name = "tree" + treeMacros.size();
-  try { defineMacro(name, CallTree.parse(call.group(1)), text.startsWith(CallTree.SUM_PARTS)); } catch (SQLException e) { throw new IllegalStateException(e); }
-  return name;
- });
-}
+    private synchronized String macroFor(MatchResult call) {
+        return treeMacros.computeIfAbsent(call.group(), text -> {
+            String name = "tree" + treeMacros.size();
+            try {
+                defineMacro(name, CallTree.parse(call.group(1)), text.startsWith(CallTree.SUM_PARTS));
+            } catch (SQLException e) {
+                throw new IllegalStateException(e);
+            }
+            return name;
+        });
+    }
 
-private void defineMacro(String name, CallTree tree, boolean inParts) throws SQLException {
- List<Expr> leaves = tree.leaves();
- SqlType type = tree.root().type();
- register(new JavaFunction(name + "_body", leaves.stream().map(leaf -> Carriers.of(leaf.type())).toList(), Carriers.of(type),
-  (index, carried) -> Carriers.read(carried, leaves.get(index).type()),
-  values -> {
-   Map<Expr, Object> known = Maps.toMap(leaves, leaf -> values[leaves.indexOf(leaf)]);
-   try { Object result = Evaluator.OF_CONSTANTS.knowing(known).over(known::get).value(tree.root());
-   Object carried = result == null ? null : Carriers.write(result, type);
-   return inParts && carried != null ? Longs.join(" ", NumericSums.split((String) carried)) : carried; } catch (PgException e) { throw DuckDbSetup.carry(e); }
-  }));
- String call = IntStream.range(0, leaves.size()).mapToObj(i -> "a" + i + "::" + Carriers.of(leaves.get(i).type())).collect(Collectors.joining(", ", name + "_body(", ")"));
- String result = inParts ? IntStream.range(0, NumericSums.PARTS).mapToObj(i -> "f%d := string_split(%s, ' ')[%d]::BIGINT".formatted(i, call, i + 1)).collect(Collectors.joining(", ", "struct_pack(", ")")) : call + "::" + type.engineName();
- Corpus.execute(duck, "CREATE MACRO " + name + parameters(leaves.size()) + " AS " + result);
-}
+    private void defineMacro(String name, CallTree tree, boolean inParts) throws SQLException {
+        List<Expr> leaves = tree.leaves();
+        SqlType type = tree.root().type();
+        register(new JavaFunction(
+                name + "_body",
+                leaves.stream().map(leaf -> Carriers.of(leaf.type())).toList(),
+                Carriers.of(type),
+                (index, carried) -> Carriers.read(carried, leaves.get(index).type()),
+                values -> {
+                    Map<Expr, Object> known = Maps.toMap(leaves, leaf -> values[leaves.indexOf(leaf)]);
+                    try {
+                        Object result = Evaluator.OF_CONSTANTS
+                                .knowing(known)
+                                .over(known::get)
+                                .value(tree.root());
+                        Object carried = result == null ? null : Carriers.write(result, type);
+                        return inParts && carried != null
+                                ? Longs.join(" ", NumericSums.split((String) carried))
+                                : carried;
+                    } catch (PgException e) {
+                        throw DuckDbSetup.carry(e);
+                    }
+                }));
+        String call = IntStream.range(0, leaves.size())
+                .mapToObj(i -> "a" + i + "::" + Carriers.of(leaves.get(i).type()))
+                .collect(Collectors.joining(", ", name + "_body(", ")"));
+        String result = inParts
+                ? IntStream.range(0, NumericSums.PARTS)
+                        .mapToObj(i -> "f%d := string_split(%s, ' ')[%d]::BIGINT".formatted(i, call, i + 1))
+                        .collect(Collectors.joining(", ", "struct_pack(", ")"))
+                : call + "::" + type.engineName();
+        Corpus.execute(duck, "CREATE MACRO " + name + parameters(leaves.size()) + " AS " + result);
+    }
 
-private static String parameters(int count) { return IntStream.range(0, count).mapToObj(i -> "a" + i).collect(Collectors.joining(", ", "(", ")")); }
+    private static String parameters(int count) {
+        return IntStream.range(0, count).mapToObj(i -> "a" + i).collect(Collectors.joining(", ", "(", ")"));
+    }
 
-private void register(JavaFunction function) throws SQLException {
+    private void register(JavaFunction function) throws SQLException {
         // The driver cannot write an infinite timestamp.
         boolean timestamp = function.result() == JavaFunction.Carrier.TIMESTAMP;
-        
+
         try (var builder = DuckDBFunctions.scalarFunction()) {
             for (JavaFunction.Carrier carrier : function.parameters()) {
                 builder.withParameter(DuckDBColumnType.valueOf(carrier.name()));
@@ -316,8 +340,7 @@ private void register(JavaFunction function) throws SQLException {
                     .withReturnType(
                             timestamp
                                     ? DuckDBColumnType.BIGINT
-                                    : DuckDBColumnType.valueOf(
-                                                    function.result().name()))
+                                    : DuckDBColumnType.valueOf(function.result().name()))
                     .withNullInNullOut()
                     .withVectorizedFunction((input, output) -> input.stream().forEach(row -> {
                         Object[] arguments = IntStream.range(
@@ -337,7 +360,7 @@ private void register(JavaFunction function) throws SQLException {
                     }))
                     .register(duck);
         }
-        
+
         if (timestamp) {
             String names = parameters(function.parameters().size());
             Corpus.execute(
@@ -366,7 +389,7 @@ private void register(JavaFunction function) throws SQLException {
 
             case Long number -> vector.setLong(row, number);
             case Double number -> vector.setDouble(row, number);
-            
+
             default -> vector.setString(row, (String) value);
         }
     }

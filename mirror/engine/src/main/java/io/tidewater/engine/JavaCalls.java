@@ -1,8 +1,5 @@
 package io.tidewater.engine;
 
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -15,11 +12,14 @@ import io.tidewater.engine.duckdb.DuckType;
 import io.tidewater.engine.duckdb.DuckVector;
 import io.tidewater.engine.duckdb.ScalarFunction;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs one of the dialect's functions over a chunk. Rows with the arguments of an earlier row share its result. */
 final class JavaCalls {
-    
+
     static final int LARGE_BYTES = 1 << 20;
     private static final int LARGE_RESULT_BYTES = 8 << 20;
 
@@ -45,9 +45,12 @@ final class JavaCalls {
     }
 
     /** All that translations call. */
-static List<ScalarFunction> all() { return Stream.concat(DuckDbSetup.functions().stream().map(JavaCalls::of), TreeCalls.functions()).toList(); }
+    static List<ScalarFunction> all() {
+        return Stream.concat(DuckDbSetup.functions().stream().map(JavaCalls::of), TreeCalls.functions())
+                .toList();
+    }
 
-static ScalarFunction of(JavaFunction function) {
+    static ScalarFunction of(JavaFunction function) {
         return new ScalarFunction(
                 function.name(),
                 function.parameters().stream().map(JavaCalls::duckType).toList(),
@@ -66,14 +69,19 @@ static ScalarFunction of(JavaFunction function) {
     }
 
     private void run() {
-        var repeats = new RepeatedRows(arguments.rows(), IntStream.range(0, values.length).mapToObj(arguments::column).toArray(DuckVector[]::new));
+        var repeats = new RepeatedRows(
+                arguments.rows(),
+                IntStream.range(0, values.length).mapToObj(arguments::column).toArray(DuckVector[]::new));
         for (int row = 0; row < arguments.rows(); row++) {
             if (hasNull(row)) {
                 result.setNull(row);
                 continue;
             }
             int earlier = repeats.areWorthFinding(row) ? repeats.earlierLike(row) : -1;
-if (earlier >= 0) { result.copyRow(earlier, row); continue; }
+            if (earlier >= 0) {
+                result.copyRow(earlier, row);
+                continue;
+            }
             callWithRoom(row);
             Work.backTo(0);
         }
@@ -88,8 +96,6 @@ if (earlier >= 0) { result.copyRow(earlier, row); continue; }
         return false;
     }
 
-    
-
     private void callWithRoom(int row) {
         long bytes = 0;
         // Functions such as repeat, lpad and replace can yield the product of their arguments' sizes.
@@ -100,16 +106,24 @@ if (earlier >= 0) { result.copyRow(earlier, row); continue; }
             bytes += column.type().isString() ? size : 0;
             product *= size > 1 && size <= Integer.MAX_VALUE ? (double) size : 1;
         }
-        if (bytes <= LARGE_BYTES && (bytes == 0 || !result.type().isString() || product <= LARGE_RESULT_BYTES)) { call(row); } else { runLarge(bytes, () -> call(row)); } }
+        if (bytes <= LARGE_BYTES && (bytes == 0 || !result.type().isString() || product <= LARGE_RESULT_BYTES)) {
+            call(row);
+        } else {
+            runLarge(bytes, () -> call(row));
+        }
+    }
 
-/** @param bytes those of one row's arguments */
-static void runLarge(long bytes, Runnable call) {
-if (bytes > LaneRun.MAX_ROW_BYTES) { throw DuckDbSetup.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES)); }
+    /** @param bytes those of one row's arguments */
+    static void runLarge(long bytes, Runnable call) {
+        if (bytes > LaneRun.MAX_ROW_BYTES) {
+            throw DuckDbSetup.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
+        }
         while (!Uninterruptibles.tryAcquireUninterruptibly(LARGE_CALLS, CHECK_INTERVAL)) {
             Work.check();
         }
         try {
-            Work.charge(Footprint.ofText(bytes)); call.run();
+            Work.charge(Footprint.ofText(bytes));
+            call.run();
         } finally {
             LARGE_CALLS.release();
         }
@@ -137,7 +151,6 @@ if (bytes > LaneRun.MAX_ROW_BYTES) { throw DuckDbSetup.carry(Failures.tooLarge("
                 StringCap.check(text.length);
                 result.setBytes(row, text);
             }
-            
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.engine;
 
 import io.tidewater.engine.duckdb.DuckVector;
+
 /** Finds most of a chunk's rows that repeat an earlier one. DuckDB gives a function no dictionaries. */
 final class RepeatedRows {
     /** After this many rows, looking for equal ones goes on only if one in {@link #WORTHWHILE} has had one. */

@@ -1,8 +1,8 @@
 package io.tidewater.engine;
 
-import io.tidewater.dialect.duckdb.CallTree;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.dialect.duckdb.CallTree;
 import io.tidewater.dialect.duckdb.DuckDbSetup;
 import io.tidewater.engine.duckdb.DuckChunk;
 import java.time.Duration;
@@ -74,7 +74,8 @@ final class StringCaps {
                 'BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL|DATE|TIME[A-Z_ ]*|INTERVAL|UUID', false)""";
 
     private static final Pattern TOKEN = Pattern.compile(
-            "(?<tree>" + CallTree.PREFIX + "\\w++\\('[^']*+',)|" + "(?<literal>'(?:[^']++|'')*+')|(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"|(?<name>\\w++))(?<call>\\s*+\\()?|\\|\\||[\\[{,]");
+            "(?<tree>" + CallTree.PREFIX + "\\w++\\('[^']*+',)|"
+                    + "(?<literal>'(?:[^']++|'')*+')|(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"|(?<name>\\w++))(?<call>\\s*+\\()?|\\|\\||[\\[{,]");
 
     private final long budgetBytes;
     private final Set<String> variable;
@@ -120,7 +121,10 @@ final class StringCaps {
             } else if (DOUBLING.contains(name)) {
                 copies++;
                 doublings++;
-            } else if (name.equals(",") || token.group("tree") != null || KEEPING.contains(name) || ours.contains(name)) {
+            } else if (name.equals(",")
+                    || token.group("tree") != null
+                    || KEEPING.contains(name)
+                    || ours.contains(name)) {
                 copies++;
             } else if (word == null || variable.contains(name) || name.equals("array")) {
                 return 0;

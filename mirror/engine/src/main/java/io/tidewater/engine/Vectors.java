@@ -1,6 +1,5 @@
 package io.tidewater.engine;
 
-import java.util.stream.IntStream;
 import io.tidewater.engine.duckdb.DuckChunk;
 import io.tidewater.engine.duckdb.DuckType;
 import io.tidewater.engine.duckdb.DuckVector;
@@ -9,12 +8,14 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies columns between our vectors and DuckDB's. Here a 16-byte value is big-endian; there it is two words. */
 final class Vectors {
     private static final int WIDE = 16;
-private static final int[] EVERY_ROW = IntStream.range(0, DuckChunk.CAPACITY).toArray();
+    private static final int[] EVERY_ROW =
+            IntStream.range(0, DuckChunk.CAPACITY).toArray();
 
     private Vectors() {}
 
@@ -96,25 +97,29 @@ private static final int[] EVERY_ROW = IntStream.range(0, DuckChunk.CAPACITY).to
     }
 
     private static BytesVector readStrings(DuckVector source, int rows) {
-return readStrings(source, EVERY_ROW, rows, nulls(source, rows));
-}
+        return readStrings(source, EVERY_ROW, rows, nulls(source, rows));
+    }
 
-/** Copies these rows, which ascend. */
-static ColumnVector read(DuckVector source, int[] rows) {
- if (!source.type().isString()) { return read(source, 0, rows[rows.length - 1] + 1).take(rows); }
- return readStrings(source, rows, rows.length, Bits.take(nulls(source, rows[rows.length - 1] + 1), rows));
-}
+    /** Copies these rows, which ascend. */
+    static ColumnVector read(DuckVector source, int[] rows) {
+        if (!source.type().isString()) {
+            return read(source, 0, rows[rows.length - 1] + 1).take(rows);
+        }
+        return readStrings(source, rows, rows.length, Bits.take(nulls(source, rows[rows.length - 1] + 1), rows));
+    }
 
-private static BytesVector readStrings(DuckVector source, int[] rows, int count, long @Nullable [] nulls) {
- int[] offsets = new int[count + 1];
- for (int i = 0, end = 0; i < count; i++) {
-  end = Math.addExact(end, nulls != null && Bits.get(nulls, i) ? 0 : source.length(rows[i]));
-  offsets[i + 1] = end; }
- return new BytesVector(source.getStrings(rows, offsets), offsets, null, nulls);
-}
+    private static BytesVector readStrings(DuckVector source, int[] rows, int count, long @Nullable [] nulls) {
+        int[] offsets = new int[count + 1];
+        for (int i = 0, end = 0; i < count; i++) {
+            end = Math.addExact(end, nulls != null && Bits.get(nulls, i) ? 0 : source.length(rows[i]));
+            offsets[i + 1] = end;
+        }
+        return new BytesVector(source.getStrings(rows, offsets), offsets, null, nulls);
+    }
 
     private static long @Nullable [] nulls(DuckVector source, int rows) {
-        long[] nulls = null; for (int row = source.mayHaveNulls() ? 0 : rows; row < rows; row++) {
+        long[] nulls = null;
+        for (int row = source.mayHaveNulls() ? 0 : rows; row < rows; row++) {
             if (source.isNull(row)) {
                 nulls = nulls == null ? Bits.allocate(rows) : nulls;
                 Bits.set(nulls, row);

@@ -1,22 +1,22 @@
 package io.tidewater.engine;
 
-import java.util.List;
-import io.tidewater.dialect.type.Kind;
-import io.tidewater.dialect.Translation;
-import io.tidewater.dialect.duckdb.DuckDbSetup;
-import io.tidewater.engine.duckdb.DuckConnection;
-import java.util.Optional;
-import java.util.Map;
-import java.time.ZoneOffset;
-import java.util.stream.Collectors;
-import io.tidewater.dialect.type.SqlType;
-import java.util.stream.IntStream;
-import io.tidewater.engine.duckdb.DuckDatabase;
-import io.tidewater.dialect.Translator;
-import java.util.regex.Pattern;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.Translator;
+import io.tidewater.dialect.duckdb.DuckDbSetup;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.engine.duckdb.DuckConnection;
+import io.tidewater.engine.duckdb.DuckDatabase;
 import java.lang.management.ManagementFactory;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Prints the CPU time for each row of queries in which DuckDB calls into Java: {@code CallBenchmark [ROWS [PATTERN]]}. The rows lie
@@ -32,11 +32,20 @@ final class CallBenchmark {
             new Sample("qty", SqlType.INT4, "1 + hash(i, 1) % 50"),
             new Sample("price", SqlType.numeric(15, 2), CENTS.formatted(2, 10_000_000)),
             new Sample("rate", SqlType.numeric(15, 2), CENTS.formatted(3, 10)),
-            new Sample("rails", SqlType.NUMERIC, "regexp_replace(" + CENTS.formatted(2, 10_000_000) + "::VARCHAR, '0$', '')"),
+            new Sample(
+                    "rails",
+                    SqlType.NUMERIC,
+                    "regexp_replace(" + CENTS.formatted(2, 10_000_000) + "::VARCHAR, '0$', '')"),
             new Sample("rails_rate", SqlType.NUMERIC, CENTS.formatted(3, 10)),
             new Sample("prisma", SqlType.NUMERIC, CENTS.formatted(2, 10_000_000) + "::DECIMAL(38, 30)"),
-            new Sample("odd", SqlType.NUMERIC, "CASE WHEN i % 1000 = 0 THEN 'NaN' ELSE " + CENTS.formatted(2, 10_000_000) + "::VARCHAR END"),
-            new Sample("url", SqlType.TEXT, "'https://www.shop' || hash(i, 4) % 499 || '.example/' || left(md5(i::VARCHAR), 16)"),
+            new Sample(
+                    "odd",
+                    SqlType.NUMERIC,
+                    "CASE WHEN i % 1000 = 0 THEN 'NaN' ELSE " + CENTS.formatted(2, 10_000_000) + "::VARCHAR END"),
+            new Sample(
+                    "url",
+                    SqlType.TEXT,
+                    "'https://www.shop' || hash(i, 4) % 499 || '.example/' || left(md5(i::VARCHAR), 16)"),
             new Sample("city", SqlType.TEXT, "'the city of number ' || hash(i, 5) % 40"),
             new Sample("doc", SqlType.of(Kind.JSONB), """
                     '{"id": ' || i || ', "geo": {"lat": 52.5, "city": "c' || hash(i, 6) % 40 || '"}, "plan": "p' || hash(i, 7) % 5
@@ -94,19 +103,27 @@ final class CallBenchmark {
                 DuckDbSetup.setUp().forEach(duck::run);
                 duck.run(COLUMNS.stream()
                         .map(column -> "(%s)::%s AS %s".formatted(column.value, column.type.engineName(), column.name))
-                        .collect(Collectors.joining(", ", "CREATE TABLE t AS SELECT ", " FROM range(" + rows + ") r(i)")));
+                        .collect(Collectors.joining(
+                                ", ", "CREATE TABLE t AS SELECT ", " FROM range(" + rows + ") r(i)")));
                 QUERIES.lines().filter(wanted.asPredicate()).forEach(query -> {
-                    duck.run("PREPARE q AS " + overTable(Translator.translate(query, List.of(), ZoneOffset.UTC, catalog)));
-                    System.out.printf("%7.1f ns  %s%n", (double) leastNanos(duck, Math.max(4, 3_000_000 / (rows + 500))) / rows, query);
+                    duck.run("PREPARE q AS "
+                            + overTable(Translator.translate(query, List.of(), ZoneOffset.UTC, catalog)));
+                    System.out.printf(
+                            "%7.1f ns  %s%n",
+                            (double) leastNanos(duck, Math.max(4, 3_000_000 / (rows + 500))) / rows, query);
                 });
             }
         }
     }
 
     private static String overTable(Translation translation) {
-        return translation.sql().replace("tidewater_scan(0)", translation.scans().getFirst().outputs().stream()
-                .map(output -> output.column().name() + " AS " + output.name())
-                .collect(Collectors.joining(", ", "(SELECT ", " FROM t)")));
+        return translation
+                .sql()
+                .replace(
+                        "tidewater_scan(0)",
+                        translation.scans().getFirst().outputs().stream()
+                                .map(output -> output.column().name() + " AS " + output.name())
+                                .collect(Collectors.joining(", ", "(SELECT ", " FROM t)")));
     }
 
     private static long leastNanos(DuckConnection duck, int runs) {

@@ -167,11 +167,12 @@ public final class Collation {
     }
 
     /** Whether {@link #require} would accept the text. */
-public boolean covers(Set<Aspect> aspects, String text) {
- return aspects.stream().allMatch(aspect -> needsNoEvidence(aspect) || trusted(aspect).stranger(text) < 0);
-}
+    public boolean covers(Set<Aspect> aspects, String text) {
+        return aspects.stream()
+                .allMatch(aspect -> needsNoEvidence(aspect) || trusted(aspect).stranger(text) < 0);
+    }
 
-private boolean needsNoEvidence(Aspect aspect) {
+    private boolean needsNoEvidence(Aspect aspect) {
         return source.id() == 0
                 || (source.recipe().fixes(aspect) && !source.evidence().containsKey(aspect));
     }

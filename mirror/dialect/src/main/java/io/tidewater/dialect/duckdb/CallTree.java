@@ -1,32 +1,32 @@
 package io.tidewater.dialect.duckdb;
 
-import java.util.stream.Collectors;
-import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.Core;
-import io.tidewater.dialect.plan.PrimitiveBody;
-import java.util.Iterator;
-import java.util.Set;
-import java.util.Map;
-import io.tidewater.dialect.plan.Comparison;
 import com.google.common.base.Ascii;
-import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.type.Kind;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.Arrays;
-import com.google.common.collect.Streams;
-import io.tidewater.dialect.plan.Call;
 import com.google.common.base.Splitter;
-import java.util.function.Function;
-import io.tidewater.table.schema.ColumnType;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.tidewater.dialect.type.SqlType;
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.function.FunctionTable;
-import io.tidewater.dialect.plan.Slot;
-import java.util.List;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.PrimitiveBody;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.table.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Nested calls that DuckDB hands to Java at once, to be computed on vectors. The values between them never take DuckDB's form,
@@ -44,9 +44,9 @@ public record CallTree(Expr root, List<Expr> leaves) {
     static final Operation IN_PARTS = Operation.of("sum_parts", null);
 
     /** Only for a leaf that is the same in all rows. It crosses as its {@linkplain Carriers carrier}. */
-private static final SqlType TEXTS = SqlType.TEXT.array();
+    private static final SqlType TEXTS = SqlType.TEXT.array();
 
-private static final int MAX_CALLS = 32;
+    private static final int MAX_CALLS = 32;
     private static final String VARYING = "row";
     private static final String UNIFORM = "all";
     private static final Set<Operation> CASTS = Set.of(Core.CONVERT, Core.WIDEN, Core.RELABEL);
@@ -61,12 +61,17 @@ private static final int MAX_CALLS = 32;
     public static List<SqlType> results() {
         return Stream.concat(
                         Stream.of(SqlType.BOOL, SqlType.INT8, SqlType.FLOAT8, SqlType.TEXT, SqlType.TIMESTAMP),
-                        IntStream.rangeClosed(0, ColumnType.MAX_LONG_DIGITS).mapToObj(scale -> SqlType.numeric(ColumnType.MAX_LONG_DIGITS, scale)))
+                        IntStream.rangeClosed(0, ColumnType.MAX_LONG_DIGITS)
+                                .mapToObj(scale -> SqlType.numeric(ColumnType.MAX_LONG_DIGITS, scale)))
                 .toList();
     }
 
     public static String functionFor(SqlType result) {
-        return PREFIX + Ascii.toLowerCase(result.isFixed() && result.precision() <= ColumnType.MAX_LONG_DIGITS ? "decimal" + result.scale() : Carriers.of(result).name());
+        return PREFIX
+                + Ascii.toLowerCase(
+                        result.isFixed() && result.precision() <= ColumnType.MAX_LONG_DIGITS
+                                ? "decimal" + result.scale()
+                                : Carriers.of(result).name());
     }
 
     public static CallTree parse(String spelling) {
@@ -80,7 +85,9 @@ private static final int MAX_CALLS = 32;
         List<String> word = Splitter.on(':').splitToList(words.next());
         String name = word.getFirst();
         int number = Integer.parseInt(word.get(1));
-        SqlType type = word.size() > 3 ? SqlType.numeric(Integer.parseInt(word.get(2)), Integer.parseInt(word.get(3))) : word.get(2).equals(Kind.ARRAY.name()) ? TEXTS : SqlType.of(Kind.valueOf(word.get(2)));
+        SqlType type = word.size() > 3
+                ? SqlType.numeric(Integer.parseInt(word.get(2)), Integer.parseInt(word.get(3)))
+                : word.get(2).equals(Kind.ARRAY.name()) ? TEXTS : SqlType.of(Kind.valueOf(word.get(2)));
         if (name.equals(VARYING) || name.equals(UNIFORM)) {
             if (number == leaves.size()) {
                 leaves.add(name.equals(VARYING) ? new Slot(type) : new Expr.Parameter(number, type));
@@ -100,7 +107,8 @@ private static final int MAX_CALLS = 32;
             return Optional.of(SUM_PARTS + new Spelling(call.argument(0)).arguments(leafWriter));
         }
         return isRoot(call)
-                ? Optional.of(Carriers.unload(functionFor(call.type()) + new Spelling(call).arguments(leafWriter), call.type()))
+                ? Optional.of(Carriers.unload(
+                        functionFor(call.type()) + new Spelling(call).arguments(leafWriter), call.type()))
                 : Optional.empty();
     }
 
@@ -108,27 +116,35 @@ private static final int MAX_CALLS = 32;
         if (Comparison.of(call).isPresent()) {
             // Java compares numerics without their keys. A join needs its comparison for itself.
             return call.children().stream().anyMatch(Expr::isKnownEarly)
-                    && call.children().stream().anyMatch(side -> side.isCallOf(FunctionTable.operation("#numeric_key")));
+                    && call.children().stream()
+                            .anyMatch(side -> side.isCallOf(FunctionTable.operation("#numeric_key")));
         } else if (isLink(call)) {
             return !call.type().engineName().equals(call.argument(0).type().engineName())
-                    && call.argument(0) instanceof Call inner && isOpen(inner) && isRoot(inner);
+                    && call.argument(0) instanceof Call inner
+                    && isOpen(inner)
+                    && isRoot(inner);
         }
         return call.operation().has(Trait.EXPORTED)
                 && ExpressionWriter.goesToJava(call)
                 && call.operation().body() instanceof PrimitiveBody
-                && canCross(call.type()) && !call.type().is(Kind.DATE)
-                && call.children().stream().allMatch(argument -> canCross(argument.type()) || (argument.isKnownEarly() && argument.type().equals(TEXTS)));
+                && canCross(call.type())
+                && !call.type().is(Kind.DATE)
+                && call.children().stream()
+                        .allMatch(argument -> canCross(argument.type())
+                                || (argument.isKnownEarly() && argument.type().equals(TEXTS)));
     }
 
     /** A cast that DuckDB could make too, but that costs Java next to nothing. */
     private static boolean isLink(Call call) {
         if (!CASTS.contains(call.operation())) {
-            return FunctionTable.nameOf(call.operation()).equals("#print") && call.argument(0).type().isFree();
+            return FunctionTable.nameOf(call.operation()).equals("#print")
+                    && call.argument(0).type().isFree();
         }
         List<SqlType> both = List.of(call.argument(0).type(), call.type());
         return call.isCallOf(Core.RELABEL)
                 ? both.stream().allMatch(CallTree::isText)
-                : both.stream().allMatch(type -> type.is(Kind.NUMERIC) || type.kind().isInteger());
+                : both.stream()
+                        .allMatch(type -> type.is(Kind.NUMERIC) || type.kind().isInteger());
     }
 
     private static boolean isOpen(Call call) {
@@ -136,7 +152,11 @@ private static final int MAX_CALLS = 32;
     }
 
     private static boolean canCross(SqlType type) {
-        return type.kind().isNumber() || type.kind().isDateTime() || type.is(Kind.BOOL) || type.is(Kind.TIME) || isText(type);
+        return type.kind().isNumber()
+                || type.kind().isDateTime()
+                || type.is(Kind.BOOL)
+                || type.is(Kind.TIME)
+                || isText(type);
     }
 
     private static boolean isText(SqlType type) {
@@ -153,7 +173,10 @@ private static final int MAX_CALLS = 32;
         }
 
         private void add(Expr part) {
-            if (part instanceof Call call && calls < MAX_CALLS && (words.isEmpty() || isOpen(call)) && (isLink(call) || isRoot(call))) {
+            if (part instanceof Call call
+                    && calls < MAX_CALLS
+                    && (words.isEmpty() || isOpen(call))
+                    && (isLink(call) || isRoot(call))) {
                 calls++;
                 addWord(call.operation().name(), call.children().size(), call.type());
                 call.children().forEach(this::add);
@@ -166,13 +189,17 @@ private static final int MAX_CALLS = 32;
         }
 
         private void addWord(String name, int number, SqlType type) {
-            String spelled = type.isFixed() ? type.precision() + ":" + type.scale() : (isText(type) ? Kind.TEXT : type.kind()).name();
+            String spelled = type.isFixed()
+                    ? type.precision() + ":" + type.scale()
+                    : (isText(type) ? Kind.TEXT : type.kind()).name();
             words.add(name + ":" + number + ":" + spelled);
         }
 
         String arguments(Function<Expr, String> leafWriter) {
             return leaves.stream()
-                    .map(leaf -> leaf.type().equals(TEXTS) ? Carriers.load(leafWriter.apply(leaf), TEXTS) : Carriers.cast(leafWriter.apply(leaf), leaf.type().engineName()))
+                    .map(leaf -> leaf.type().equals(TEXTS)
+                            ? Carriers.load(leafWriter.apply(leaf), TEXTS)
+                            : Carriers.cast(leafWriter.apply(leaf), leaf.type().engineName()))
                     .collect(Collectors.joining(", ", "('" + String.join(" ", words) + "', ", ")"));
         }
     }

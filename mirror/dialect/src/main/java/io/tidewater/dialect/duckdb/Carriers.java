@@ -32,7 +32,7 @@ public final class Carriers {
         if (kind.isInteger() || kind.isObjectId() || kind == Kind.TIME) {
             return Carrier.BIGINT;
         }
-        
+
         if (kind.isDateTime()) {
             return Carrier.TIMESTAMP;
         }

@@ -4,7 +4,6 @@ import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.Site;
 import io.tidewater.dialect.function.StatisticalFunctions;
-import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
@@ -69,7 +68,11 @@ final class ComposedAggregates {
                 "#sum_of_limbs",
                 Core.array(SqlType.TEXT, limbs),
                 site.aggregate(AggregateFunction.MAX, SqlType.INT8, parts.get(NumericSums.LIMBS)),
-                Call.of(Core.COALESCE, SqlType.INT8, site.aggregate(AggregateFunction.BIT_OR, SqlType.INT8, parts.get(NumericSums.LIMBS + 1)), new Expr.Constant(0L, SqlType.INT8)));
+                Call.of(
+                        Core.COALESCE,
+                        SqlType.INT8,
+                        site.aggregate(AggregateFunction.BIT_OR, SqlType.INT8, parts.get(NumericSums.LIMBS + 1)),
+                        new Expr.Constant(0L, SqlType.INT8)));
     }
 
     private static Expr sumOfIntervals(Site site) {

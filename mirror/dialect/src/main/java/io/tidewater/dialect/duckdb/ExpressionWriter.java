@@ -1,6 +1,5 @@
 package io.tidewater.dialect.duckdb;
 
-import java.util.Optional;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.plan.Aggregate;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -198,11 +198,15 @@ final class ExpressionWriter {
     }
 
     static boolean goesToJava(Call call) {
-Operation operation = call.operation();
-return operation.syntax() == null || (operation.has(Trait.EXPORTED) && !operation.repeatedArguments().stream().map(call::argument).allMatch(e -> e.isKnownEarly() || (Call.size(e) <= CHEAP_SIZE && e.isRepeatable())));
-}
+        Operation operation = call.operation();
+        return operation.syntax() == null
+                || (operation.has(Trait.EXPORTED)
+                        && !operation.repeatedArguments().stream()
+                                .map(call::argument)
+                                .allMatch(e -> e.isKnownEarly() || (Call.size(e) <= CHEAP_SIZE && e.isRepeatable())));
+    }
 
-private String call(Call call) {
+    private String call(Call call) {
         Operation operation = call.operation();
         if (isAlwaysNull(call)) {
             return literal(null, call.type());
@@ -210,7 +214,9 @@ private String call(Call call) {
         sawVolatile |= operation.isVolatile();
         Operation.Syntax syntax = operation.syntax();
         Optional<String> tree = CallTree.write(call, this::write);
-if (tree.isPresent()) { return tree.get(); } else if (syntax == null || goesToJava(call)) {
+        if (tree.isPresent()) {
+            return tree.get();
+        } else if (syntax == null || goesToJava(call)) {
             String arguments = call.children().stream()
                     .map(argument -> Carriers.load(write(argument), argument.type()))
                     .collect(Collectors.joining(", "));

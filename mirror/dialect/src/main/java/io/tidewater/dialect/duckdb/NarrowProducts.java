@@ -1,28 +1,28 @@
 package io.tidewater.dialect.duckdb;
 
-import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.plan.Aggregate;
-import io.tidewater.dialect.shape.Harmless;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.Objects;
-import io.tidewater.dialect.plan.Call;
-import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.plan.Core;
-import io.tidewater.dialect.plan.Expr;
-import java.util.Optional;
-import io.tidewater.dialect.plan.AggregateFunction;
-import io.tidewater.dialect.type.SqlType;
-import java.math.BigDecimal;
-import java.util.Map;
-import java.util.List;
-import io.tidewater.dialect.plan.PlanMapper;
-import java.util.stream.Stream;
-import java.util.Set;
 import static io.tidewater.table.schema.ColumnType.MAX_LONG_DIGITS;
 
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.PlanMapper;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
+import io.tidewater.dialect.shape.Harmless;
+import io.tidewater.dialect.type.SqlType;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The pass for products whose types need 128 bits, though their values seldom do. A row whose factors lie within limits is computed in
@@ -43,7 +43,7 @@ final class NarrowProducts extends PlanMapper {
     private static final Operation WITHIN = Operation.sql("within", "($0 BETWEEN (- $1) AND $1)");
     private static final Operation WIDENED = Operation.sql("widened", "CAST($0 AS $T)");
     private static final Operation TO_LONG = Operation.sql("to_long", "CAST($0 AS $T)");
-private static final Operation TOGETHER = Operation.sql("together", "CAST(COALESCE($0 + $1, $0, $1) AS $T)");
+    private static final Operation TOGETHER = Operation.sql("together", "CAST(COALESCE($0 + $1, $0, $1) AS $T)");
     private static final Map<Operation.Body, Operation> NARROW = Map.of(
             NumericOperator.ADD, Operation.sql("narrow_add", "($0 + $1)"),
             NumericOperator.SUBTRACT, Operation.sql("narrow_subtract", "($0 - $1)"),
@@ -58,14 +58,24 @@ private static final Operation TOGETHER = Operation.sql("together", "CAST(COALES
     /** A sum of such a product as two, so that the usual rows are never widened. */
     static Optional<Expr> sumInParts(Aggregate sum) {
         Expr term = sum.arguments().getFirst();
-        if (sum.clauses().distinct() || sum.clauses().window() != null || !sum.clauses().filter().isRepeatable()
-                || !term.isCallOf(Core.CASE) || !term.children().get(1).isCallOf(WIDENED)) {
+        if (sum.clauses().distinct()
+                || sum.clauses().window() != null
+                || !sum.clauses().filter().isRepeatable()
+                || !term.isCallOf(Core.CASE)
+                || !term.children().get(1).isCallOf(WIDENED)) {
             return Optional.empty();
         }
         Expr fits = term.children().getFirst();
         Expr narrow = term.children().get(1).children().getFirst();
-        return Optional.of(Call.of(TOGETHER, sum.type(),
-                Stream.of(Core.when(fits, narrow, Expr.nothing(narrow.type())), Core.when(fits, Expr.nothing(term.type()), term.children().getLast()))
+        return Optional.of(Call.of(
+                TOGETHER,
+                sum.type(),
+                Stream.of(
+                                Core.when(fits, narrow, Expr.nothing(narrow.type())),
+                                Core.when(
+                                        fits,
+                                        Expr.nothing(term.type()),
+                                        term.children().getLast()))
                         .map(part -> (Expr) sum.calling(AggregateFunction.SUM, List.of(part)))
                         .toList()));
     }
@@ -84,18 +94,27 @@ private static final Operation TOGETHER = Operation.sql("together", "CAST(COALES
         }
         boolean rounded = value instanceof Call call && call.operation().hasBody() && Detours.dropsDecimals(call);
         Expr wide = rounded ? value.children().getFirst() : value;
-        if (isWide(wide) && Call.size(wide) <= MAX_SIZE && wide.isRepeatable() && !Core.returnsSet(wide) && !wide.contains(Aggregate.class::isInstance)) {
+        if (isWide(wide)
+                && Call.size(wide) <= MAX_SIZE
+                && wide.isRepeatable()
+                && !Core.returnsSet(wide)
+                && !wide.contains(Aggregate.class::isInstance)) {
             var narrowing = new Narrowing(wide.contains(part -> part.isCallOf(Core.CASE)));
             Expr narrow = narrowing.of(wide, ROOM).value;
             if (narrowing.isPossible && narrowing.hasWideProduct) {
-                return Core.when(Core.and(List.copyOf(narrowing.limits)), rounded ? value.map(_ -> narrow) : Call.of(WIDENED, wide.type(), narrow), value);
+                return Core.when(
+                        Core.and(List.copyOf(narrowing.limits)),
+                        rounded ? value.map(_ -> narrow) : Call.of(WIDENED, wide.type(), narrow),
+                        value);
             }
         }
         return value.map(this::one);
     }
 
     private static boolean isWide(Expr value) {
-        return value.type().isFixed() && value.type().precision() > MAX_LONG_DIGITS && value.type().scale() < MAX_LONG_DIGITS;
+        return value.type().isFixed()
+                && value.type().precision() > MAX_LONG_DIGITS
+                && value.type().scale() < MAX_LONG_DIGITS;
     }
 
     /** @param most what its unscaled digits cannot exceed, and at least one */
@@ -117,21 +136,26 @@ private static final Operation TOGETHER = Operation.sql("together", "CAST(COALES
             if (isCast(value)) {
                 Expr inner = value.children().getFirst();
                 double unit = Math.pow(10, (double) type.scale() - inner.type().scale());
-                Bounded narrow = of(inner, (value.isCallOf(Core.WIDEN) ? room : Math.min(room, most(value.type()) / 2)) / unit);
+                Bounded narrow =
+                        of(inner, (value.isCallOf(Core.WIDEN) ? room : Math.min(room, most(value.type()) / 2)) / unit);
                 return new Bounded(unit == 1 ? narrow.value : Call.of(TO_LONG, type, narrow.value), narrow.most * unit);
             } else if (value.isCallOf(Core.CASE)) {
-                return choice(value.children(), type, room); }
-if (!(value instanceof Call call && isArithmetic(call))) {
+                return choice(value.children(), type, room);
+            }
+            if (!(value instanceof Call call && isArithmetic(call))) {
                 return leaf(value, type, room);
             }
-            Operation operation = Objects.requireNonNull(NARROW.get(call.operation().body()));
+            Operation operation =
+                    Objects.requireNonNull(NARROW.get(call.operation().body()));
             if (call.operation().body() != NumericOperator.MULTIPLY) {
                 Bounded left = of(call.argument(0), room / 2);
                 Bounded right = of(call.argument(1), room / 2);
                 return new Bounded(Call.of(operation, type, left.value, right.value), left.most + right.most);
             }
             hasWideProduct |= isWide(call);
-            List<Expr> factors = call.children().stream().sorted(Comparator.comparingDouble(Narrowing::share)).toList();
+            List<Expr> factors = call.children().stream()
+                    .sorted(Comparator.comparingDouble(Narrowing::share))
+                    .toList();
             double share = share(factors.getFirst());
             Bounded lesser = of(factors.getFirst(), share == 0 ? room : Math.pow(room, share / share(call)));
             Bounded greater = of(factors.getLast(), room / lesser.most);
@@ -151,7 +175,9 @@ if (!(value instanceof Call call && isArithmetic(call))) {
         private Bounded leaf(Expr value, SqlType type, double room) {
             SqlType own = value.type();
             if (value instanceof Expr.Constant) {
-                double most = value.constant() instanceof BigDecimal number ? Math.max(1, number.abs().movePointRight(own.scale()).doubleValue()) : 1;
+                double most = value.constant() instanceof BigDecimal number
+                        ? Math.max(1, number.abs().movePointRight(own.scale()).doubleValue())
+                        : 1;
                 isPossible &= most <= room;
                 return new Bounded(new Expr.Constant(value.constant(), type), most);
             }
@@ -177,13 +203,16 @@ if (!(value instanceof Call call && isArithmetic(call))) {
 
         private static double share(Expr value) {
             if (isCast(value)) {
-                return share(value.children().getFirst()); }
-if (!(value instanceof Call call && isArithmetic(call))) {
+                return share(value.children().getFirst());
+            }
+            if (!(value instanceof Call call && isArithmetic(call))) {
                 return value instanceof Expr.Constant ? 0 : value.isKnownEarly() ? SHARE_OF_RATE : 1;
             }
             double left = share(call.argument(0));
             double right = share(call.argument(1));
-            return call.operation().body() == NumericOperator.MULTIPLY ? left + right : Math.max(left, right) * (left * right == 0 ? SHARE_OF_RATE : 1);
+            return call.operation().body() == NumericOperator.MULTIPLY
+                    ? left + right
+                    : Math.max(left, right) * (left * right == 0 ? SHARE_OF_RATE : 1);
         }
 
         /** From an integer or a decimal, and to no fewer decimals. */
@@ -192,11 +221,16 @@ if (!(value instanceof Call call && isArithmetic(call))) {
                 return false;
             }
             SqlType from = value.children().getFirst().type();
-            return value.type().isFixed() && (from.isFixed() || from.kind().isInteger()) && from.scale() <= value.type().scale();
+            return value.type().isFixed()
+                    && (from.isFixed() || from.kind().isInteger())
+                    && from.scale() <= value.type().scale();
         }
 
         private static boolean isArithmetic(Call call) {
-            return !call.isKnownEarly() && call.type().isFixed() && call.operation().hasBody() && NARROW.containsKey(call.operation().body());
+            return !call.isKnownEarly()
+                    && call.type().isFixed()
+                    && call.operation().hasBody()
+                    && NARROW.containsKey(call.operation().body());
         }
     }
 }

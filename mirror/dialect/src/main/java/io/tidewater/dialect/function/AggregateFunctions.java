@@ -72,9 +72,10 @@ final class AggregateFunctions {
                         .map(Numerics::parse)
                         .reduce(Numerics::add)
                         .orElse(null));
-        
+
         table.scalar("#sum_of_limbs(text[], int8, int8) numeric")
-                .java((List<@Nullable String> limbs, Long scale, Long specials) -> NumericSums.join(limbs, scale, specials));
+                .java((List<@Nullable String> limbs, Long scale, Long specials) ->
+                        NumericSums.join(limbs, scale, specials));
         table.scalar("#whole_months(interval) int8").sql("(year($0) * 12 + month($0))");
         table.scalar("#interval_of(numeric, numeric, numeric) interval")
                 .sql("""

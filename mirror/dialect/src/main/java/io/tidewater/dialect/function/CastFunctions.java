@@ -1,11 +1,11 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.Operation;
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion.Form;
 import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
 import io.tidewater.dialect.plan.PrimitiveBody.Same;
-import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion.Form;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.JsonValue;
@@ -75,13 +75,16 @@ final class CastFunctions {
                         "bool int2 int4 int8 numeric float4 float8 oid name char bytea date time timestamp timestamptz interval uuid json jsonb")) {
             SqlType type = SqlType.parse(name);
             Operation.Body read = a -> ValueText.parse(a.text(0), type, Timestamps.zone(a.text(1)));
-table.scalar("#read_T(text, text) T").over(name).javaOfAll(type.kind().isNumber() ? Form.FROM_TEXT.by(read) : read);
+            table.scalar("#read_T(text, text) T")
+                    .over(name)
+                    .javaOfAll(type.kind().isNumber() ? Form.FROM_TEXT.by(read) : read);
         }
         for (String name : Splitter.on(' ').split("int2 int4 int8 numeric")) {
             SqlType type = SqlType.parse(name);
             table.scalar("#read_any_T(text) T")
                     .over(name)
-                    .javaOfAll(Form.FROM_TEXT.by(a -> ValueText.parse(Numerals.respell(a.text(0)), type, ZoneOffset.UTC)));
+                    .javaOfAll(
+                            Form.FROM_TEXT.by(a -> ValueText.parse(Numerals.respell(a.text(0)), type, ZoneOffset.UTC)));
         }
         table.scalar("#plain_range(text) text").java((String text) -> Numerals.respellRange(text));
         // Anything but digits is a name.

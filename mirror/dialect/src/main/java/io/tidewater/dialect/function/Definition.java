@@ -169,8 +169,6 @@ final class Definition {
         }
     }
 
-    
-
     /** A wildcard result is taken from the first argument. */
     private static SqlType resultType(String name, SqlType declared, Site site) {
         if (!name.equals("E") && !name.equals("E[]")) {

@@ -18,7 +18,8 @@ final class EncodingRules {
     /** By name and number of arguments. The other forms are built on these, and must not be fitted a second time. */
     private static final Set<String> REGEXES = Set.of(
             "regexp_like/3",
-            "regexp_match/3", "#regexp_capture/2",
+            "regexp_match/3",
+            "#regexp_capture/2",
             "#matches/3",
             "regexp_count/2",
             "regexp_substr/4",

@@ -1,24 +1,24 @@
 package io.tidewater.dialect.function;
 
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import io.tidewater.dialect.value.Utf8Spans;
-import io.tidewater.dialect.value.JsonSpans;
-import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
-import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
+import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ArrayValues;
+import io.tidewater.dialect.value.JsonSpans;
 import io.tidewater.dialect.value.JsonValue;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Functions and operators that look into json and jsonb. */
@@ -32,7 +32,7 @@ final class JsonFunctions {
     static void define(FunctionTable table) {
         for (String type : List.of("json", "jsonb")) {
             extraction(table, type, false);
-extraction(table, type, true);
+            extraction(table, type, true);
             table.scalar("T_extract_path(T, text, text...)")
                     .over(type)
                     .by(site -> site.call("#>", site.at(0), path(site)));
@@ -52,8 +52,7 @@ extraction(table, type, true);
         table.scalar("@>(jsonb, jsonb) bool")
                 .javaOfAll(new TextTest(a -> JsonSpans.contains(JsonValue.parse(a.text(1)))));
         table.scalar("<@(jsonb, jsonb)").as("$2 @> $1");
-        table.scalar("? jsonb_exists(jsonb, text) bool")
-                .javaOfAll(new TextTest(a -> JsonSpans.hasKey(a.text(1))));
+        table.scalar("? jsonb_exists(jsonb, text) bool").javaOfAll(new TextTest(a -> JsonSpans.hasKey(a.text(1))));
         table.scalar("?| jsonb_exists_any(jsonb, text[]) bool")
                 .java((String json, List<@Nullable String> keys) ->
                         keys.stream().filter(Objects::nonNull).anyMatch(JsonValue.parse(json)::hasKey));
@@ -63,15 +62,18 @@ extraction(table, type, true);
     }
 
     private static void extraction(FunctionTable table, String type, boolean asText) {
- boolean binary = type.equals("jsonb");
- 
- BiConsumer<String, Function<Operation.Arguments, Utf8Spans.Reader>> define = (signature, finder) -> table.scalar(signature.formatted(asText ? ">>" : ">", asText ? "text" : "T")).over(type).javaOfAll(new TextRewrite(a -> JsonSpans.extracting(finder.apply(a), asText, binary)));
- define.accept("-%s(T, text) %s", a -> JsonSpans.member(a.text(1), binary));
- define.accept("-%s(T, int4) %s", a -> element(a.whole(1), binary));
- define.accept("#%s(T, text[]) %s", a -> JsonSpans.path(a.list(1), binary));
-}
+        boolean binary = type.equals("jsonb");
 
-private static void sets(FunctionTable table, String type) {
+        BiConsumer<String, Function<Operation.Arguments, Utf8Spans.Reader>> define =
+                (signature, finder) -> table.scalar(signature.formatted(asText ? ">>" : ">", asText ? "text" : "T"))
+                        .over(type)
+                        .javaOfAll(new TextRewrite(a -> JsonSpans.extracting(finder.apply(a), asText, binary)));
+        define.accept("-%s(T, text) %s", a -> JsonSpans.member(a.text(1), binary));
+        define.accept("-%s(T, int4) %s", a -> element(a.whole(1), binary));
+        define.accept("#%s(T, text[]) %s", a -> JsonSpans.path(a.list(1), binary));
+    }
+
+    private static void sets(FunctionTable table, String type) {
         table.scalar("#elements(T) T[]")
                 .over(type)
                 .java((String json) ->
@@ -100,9 +102,12 @@ private static void sets(FunctionTable table, String type) {
 
     /** A jsonb stores a scalar as an array of one, and lets that show here. */
     private static Utf8Spans.Reader element(long index, boolean binary) {
- Utf8Spans.Reader element = JsonSpans.element(index);
- return binary && (index == 0 || index == -1) ? (data, from, to) -> data[from] == '{' || data[from] == '[' ? element.read(data, from, to) : Utf8Spans.span(from, to) : element;
-}
+        Utf8Spans.Reader element = JsonSpans.element(index);
+        return binary && (index == 0 || index == -1)
+                ? (data, from, to) ->
+                        data[from] == '{' || data[from] == '[' ? element.read(data, from, to) : Utf8Spans.span(from, to)
+                : element;
+    }
 
     private static Expr pairs(Site site, String then) {
         Expr values = Expr.Each.of(site.call("#values", site.at(0)), value -> site.inline("$1" + then, value));
@@ -133,6 +138,4 @@ private static void sets(FunctionTable table, String type) {
     private static @Nullable String json(Optional<JsonValue> found) {
         return found.map(JsonValue::json).orElse(null);
     }
-
-    
 }

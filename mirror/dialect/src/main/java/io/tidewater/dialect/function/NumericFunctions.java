@@ -4,10 +4,10 @@ import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion.Form;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
 import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
 import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
-import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion.Form;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Buckets;
 import io.tidewater.dialect.value.NumberFormat;
@@ -112,15 +112,20 @@ final class NumericFunctions {
         table.scalar("#round(numeric, int4, text) numeric")
                 .javaOfAll(new Rounding(a -> a.whole(1), a -> RoundingMode.valueOf(a.text(2))));
         table.scalar("#rescale(numeric, int4) numeric").javaOfAll(NumericOperator.RESCALE);
-        table.scalar("#fit(numeric, int4, int4) numeric").javaOfAll(Form.FITTED.by(a -> a.value(0).equals(Double.NaN) ? a.value(0) : fitted(a)));
+        table.scalar("#fit(numeric, int4, int4) numeric")
+                .javaOfAll(Form.FITTED.by(a -> a.value(0).equals(Double.NaN) ? a.value(0) : fitted(a)));
         table.scalar("#fit_decimal(numeric, int4, int4) numeric").javaOfAll(Form.FITTED.by(NumericFunctions::fitted));
         table.scalar("#floor_divide(int8, int8) int8")
                 .both("($0 // $1 - CAST($0 % $1 < 0 AS BIGINT))", new OfLongs(Math::floorDiv));
         table.scalar("#numeric_key(numeric) text").javaOfAll(Form.KEY.by(a -> Numerics.key(a.number(0))));
         table.scalar("#bound(numeric, int4, int4, text) numeric")
-                .javaOfAll(Form.BOUND.by(a -> Numerics.bound(a.number(0), (int) a.whole(1), (int) a.whole(2), RoundingMode.valueOf(a.text(3))))); }
+                .javaOfAll(Form.BOUND.by(a -> Numerics.bound(
+                        a.number(0), (int) a.whole(1), (int) a.whole(2), RoundingMode.valueOf(a.text(3)))));
+    }
 
-private static BigDecimal fitted(Operation.Arguments a) { return Numerics.fixed(a.number(0), (int) a.whole(1), (int) a.whole(2)); }
+    private static BigDecimal fitted(Operation.Arguments a) {
+        return Numerics.fixed(a.number(0), (int) a.whole(1), (int) a.whole(2));
+    }
 
     /** For functions that keep NaN and positive infinity as they are. */
     private static Number unlessNaN(Number value, Function<BigDecimal, Number> function) {

@@ -1,22 +1,22 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.value.Utf8Spans;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
-import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
+
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
+import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.LikePatterns;
 import io.tidewater.dialect.value.Regex;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.PgArray;
 import java.util.List;
-import java.util.regex.MatchResult;
 
 /** LIKE, SIMILAR TO and regular expressions. */
 final class PatternFunctions {
@@ -62,9 +62,10 @@ final class PatternFunctions {
                 "regexp_like", "regexp_match", "regexp_matches", "regexp_split_to_array", "regexp_split_to_table")) {
             table.scalar(name + "(text, text)").as(name + "($1, $2, '')");
         }
-        table.scalar("regexp_like(text, text, text) bool")
-                .javaOfAll(new TextTest(a -> { Regex regex = single(a.text(1), a.text(2));
-return (data, from, to) -> regex.isFoundIn(new String(data, from, to - from, UTF_8)) ? 1 : 0; }));
+        table.scalar("regexp_like(text, text, text) bool").javaOfAll(new TextTest(a -> {
+            Regex regex = single(a.text(1), a.text(2));
+            return (data, from, to) -> regex.isFoundIn(new String(data, from, to - from, UTF_8)) ? 1 : 0;
+        }));
         table.scalar("regexp_match(text, text, text) text[]")
                 .java((String s, String regex, String flags) ->
                         Iterables.getFirst(single(regex, flags).captures(s), null));
@@ -74,7 +75,8 @@ return (data, from, to) -> regex.isFoundIn(new String(data, from, to - from, UTF
                         .map(groups -> PgArray.of(groups).toString())
                         .toList());
         table.scalar("substring(text, text)").as("\"#regexp_capture\"($1, $2)");
-table.scalar("#regexp_capture(text, text) text").javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Regex.of(a.text(1), "")::firstCapture)));
+        table.scalar("#regexp_capture(text, text) text")
+                .javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Regex.of(a.text(1), "")::firstCapture)));
         table.scalar("regexp_count(text, text) int4")
                 .java((String s, String regex) -> Regex.of(regex, "").count(s));
         for (String name : List.of("regexp_substr", "regexp_instr")) {
@@ -93,7 +95,8 @@ table.scalar("#regexp_capture(text, text) text").javaOfAll(new TextRewrite(a -> 
                         .orElse(0));
         table.scalar("regexp_replace(text, text, text)").as("regexp_replace($1, $2, $3, '')");
         table.scalar("regexp_replace(text, text, text, text) text")
-                .javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Regex.of(a.text(1), a.text(3)).replacing(a.text(2))::apply)));
+                .javaOfAll(new TextRewrite(
+                        a -> Utf8Spans.byString(Regex.of(a.text(1), a.text(3)).replacing(a.text(2))::apply)));
         table.scalar("regexp_split_to_array(text, text, text) text[]")
                 .java((String s, String regex, String flags) ->
                         single(regex, flags).split(s));

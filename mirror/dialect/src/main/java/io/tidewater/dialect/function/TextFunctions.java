@@ -1,6 +1,5 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
@@ -13,6 +12,7 @@ import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.PrimitiveBody.Concatenation;
 import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
 import io.tidewater.dialect.plan.PrimitiveBody.TextPart;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Texts;
 import io.tidewater.dialect.value.Utf8Spans;
@@ -43,8 +43,7 @@ final class TextFunctions {
                 .over("text bpchar")
                 .both("CAST(strlen($0) AS INTEGER)", new TextMeasure(_ -> (_, from, to) -> (long) to - from, false));
         table.scalar("bit_length(T)").over("text bytea").as("octet_length($1) * 8");
-        table.scalar("reverse(text) text")
-                .javaOfAll(new TextRewrite(_ -> Utf8Spans::reverse));
+        table.scalar("reverse(text) text").javaOfAll(new TextRewrite(_ -> Utf8Spans::reverse));
         table.scalar("repeat(text, int4) text").java((String s, Long count) -> Texts.repeat(s, count));
         table.scalar("replace(text, text, text) text")
                 .javaOfAll(new TextRewrite(a -> Utf8Spans.replacing(a.bytes(1), a.bytes(2))));

@@ -43,9 +43,11 @@ public enum Comparison {
                 .findFirst();
     }
 
-    public Operation operation() { return operation; }
+    public Operation operation() {
+        return operation;
+    }
 
-public String symbol() {
+    public String symbol() {
         return symbol;
     }
 

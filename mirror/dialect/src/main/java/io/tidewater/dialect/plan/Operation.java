@@ -45,9 +45,11 @@ public final class Operation {
             return (Long) value(index);
         }
 
-        public Number number(int index) { return (Number) value(index); }
+        public Number number(int index) {
+            return (Number) value(index);
+        }
 
-public String text(int index) {
+        public String text(int index) {
             return (String) value(index);
         }
 

@@ -102,16 +102,22 @@ public sealed interface PrimitiveBody extends Operation.Body {
     }
 
     /** A truth, as 1 or 0, that is read from the first argument's bytes. Unlike a {@link TextMeasure}, it may fail. */
-record TextTest(Function<Arguments, Utf8Spans.Reader> given) implements PrimitiveBody {
- @Override public Object apply(Arguments arguments) { return new TextMeasure(given, true).apply(arguments); }
-}
+    record TextTest(Function<Arguments, Utf8Spans.Reader> given) implements PrimitiveBody {
+        @Override
+        public Object apply(Arguments arguments) {
+            return new TextMeasure(given, true).apply(arguments);
+        }
+    }
 
-/** A text that is made from the first argument's bytes. */
-record TextRewrite(Function<Arguments, Utf8Spans.Writer> given) implements PrimitiveBody {
- @Override public @Nullable Object apply(Arguments arguments) { return Utf8Spans.written(arguments.text(0), given.apply(arguments)); }
-}
+    /** A text that is made from the first argument's bytes. */
+    record TextRewrite(Function<Arguments, Utf8Spans.Writer> given) implements PrimitiveBody {
+        @Override
+        public @Nullable Object apply(Arguments arguments) {
+            return Utf8Spans.written(arguments.text(0), given.apply(arguments));
+        }
+    }
 
-/** A text in one case, by the collation whose fingerprint is the second argument. */
+    /** A text in one case, by the collation whose fingerprint is the second argument. */
     record Casing(boolean upper) implements PrimitiveBody {
         public Collation collation(Arguments arguments) {
             return Collation.find(arguments.text(1)).orElseThrow();
@@ -167,31 +173,38 @@ record TextRewrite(Function<Arguments, Utf8Spans.Writer> given) implements Primi
     }
 
     /** A number in another form. The boxed body decides all that is rare, such as errors and values that are not finite. */
-record NumericConversion(Form form, Operation.Body boxed) implements PrimitiveBody {
- public enum Form {
-  /** {@link Numerics#print}. */
-  TEXT,
-  /** {@link Numerics#key}. */
-  KEY,
-  /** The same value, in the type of the call. */
-  FINITE,
-  /** {@link Numerics#fixed}, by the other arguments. */
-  FITTED,
-  /** {@link Numerics#bound}, by the other arguments. */
-  BOUND,
-  /** What a text spells, in the type of the call. */
-  FROM_TEXT;
+    record NumericConversion(Form form, Operation.Body boxed) implements PrimitiveBody {
+        public enum Form {
+            /** {@link Numerics#print}. */
+            TEXT,
+            /** {@link Numerics#key}. */
+            KEY,
+            /** The same value, in the type of the call. */
+            FINITE,
+            /** {@link Numerics#fixed}, by the other arguments. */
+            FITTED,
+            /** {@link Numerics#bound}, by the other arguments. */
+            BOUND,
+            /** What a text spells, in the type of the call. */
+            FROM_TEXT;
 
-  public NumericConversion by(Operation.Body boxed) { return new NumericConversion(this, boxed); }
- }
+            public NumericConversion by(Operation.Body boxed) {
+                return new NumericConversion(this, boxed);
+            }
+        }
 
- @Override public @Nullable Object apply(Arguments arguments) { return boxed.apply(arguments); }
-}
+        @Override
+        public @Nullable Object apply(Arguments arguments) {
+            return boxed.apply(arguments);
+        }
+    }
 
-enum NumericOperator implements PrimitiveBody {
+    enum NumericOperator implements PrimitiveBody {
         ADD,
         SUBTRACT,
-        MULTIPLY, DIVIDE, REMAINDER,
+        MULTIPLY,
+        DIVIDE,
+        REMAINDER,
         NEGATE,
         ABS,
         /** The same number, shown with as many decimals as the second argument says. */
@@ -205,7 +218,7 @@ enum NumericOperator implements PrimitiveBody {
                 case SUBTRACT -> Numerics.subtract(first, (Number) arguments.value(1));
                 case MULTIPLY -> Numerics.multiply(first, (Number) arguments.value(1));
                 case DIVIDE -> Numerics.divide(first, (Number) arguments.value(1));
-case REMAINDER -> Numerics.remainder(first, (Number) arguments.value(1));
+                case REMAINDER -> Numerics.remainder(first, (Number) arguments.value(1));
                 case NEGATE -> Numerics.negate(first);
                 case ABS -> Numerics.abs(first);
                 case RESCALE -> Numerics.round(first, arguments.whole(1), RoundingMode.UNNECESSARY);

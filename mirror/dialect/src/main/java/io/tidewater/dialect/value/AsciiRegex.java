@@ -1,12 +1,14 @@
 package io.tidewater.dialect.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.IntStream;
+
 import com.google.common.base.CharMatcher;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Searches ASCII texts by tables, for the leftmost match and then the longest, as PostgreSQL does. It never changes. */
 final class AsciiRegex {
     /** Finding a match's start can take the square of the length. */
@@ -21,19 +23,26 @@ final class AsciiRegex {
         this.program = program;
         this.searching = searching;
         this.anchored = anchored;
-        unknown = CharMatcher.anyOf(IntStream.range(1, RegexProgram.ASCII).filter(isKnown.negate()).mapToObj(Character::toString).collect(Collectors.joining())).precomputed();
+        unknown = CharMatcher.anyOf(IntStream.range(1, RegexProgram.ASCII)
+                        .filter(isKnown.negate())
+                        .mapToObj(Character::toString)
+                        .collect(Collectors.joining()))
+                .precomputed();
     }
 
     /** @param isKnown whether the source is known to put a character into the same classes */
     static Optional<AsciiRegex> of(String java, IntPredicate isKnown) {
-        return RegexProgram.of(java).flatMap(program -> RegexAutomaton.of(program, true)
-                .flatMap(searching -> RegexAutomaton.of(program, false).map(anchored -> new AsciiRegex(program, searching, anchored, isKnown))));
+        return RegexProgram.of(java)
+                .flatMap(program -> RegexAutomaton.of(program, true)
+                        .flatMap(searching -> RegexAutomaton.of(program, false)
+                                .map(anchored -> new AsciiRegex(program, searching, anchored, isKnown))));
     }
 
     /** Null unless it can search the text. */
-byte @Nullable [] bytesOf(String text) {
- byte[] bytes = text.getBytes(UTF_8);
- return bytes.length == text.length() && unknown.matchesNoneOf(text) ? bytes : null; }
+    byte @Nullable [] bytesOf(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return bytes.length == text.length() && unknown.matchesNoneOf(text) ? bytes : null;
+    }
 
     boolean isFoundIn(byte[] text) {
         return searching.end(text, 0, false) >= 0;

@@ -1,14 +1,15 @@
 package io.tidewater.dialect.value;
 
-import io.tidewater.pgsql.PgException;
-import io.tidewater.base.Work;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Arrays;
+
+import io.tidewater.base.Work;
 import io.tidewater.dialect.value.Utf8Spans.Reader;
 import io.tidewater.dialect.value.Utf8Spans.Writer;
+import io.tidewater.pgsql.PgException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the parts of valid JSON in UTF-8 where it lies. A finder gives a {@linkplain Utf8Spans#span span}, or {@link #NONE}. */
 public final class JsonSpans {
@@ -31,7 +32,9 @@ public final class JsonSpans {
                 int afterKey = plain ? plainEnd + 1 : afterString(data, at, to);
                 int start = afterBlanks(data, afterBlanks(data, afterKey) + 1);
                 int end = afterValue(data, start, to);
-                if (plain ? plainEnd - at - 1 == wanted.length && Utf8Spans.standsAt(wanted, data, at + 1) : key.equals(value(data, at, afterKey).text())) {
+                if (plain
+                        ? plainEnd - at - 1 == wanted.length && Utf8Spans.standsAt(wanted, data, at + 1)
+                        : key.equals(value(data, at, afterKey).text())) {
                     found = Utf8Spans.span(start, end);
                     if (unique) {
                         break;
@@ -64,7 +67,8 @@ public final class JsonSpans {
     }
 
     public static Reader path(List<? extends @Nullable Object> steps, boolean unique) {
-        Reader[] finders = steps.stream().map(step -> step((String) step, unique)).toArray(Reader[]::new);
+        Reader[] finders =
+                steps.stream().map(step -> step((String) step, unique)).toArray(Reader[]::new);
         return (data, from, to) -> {
             int start = afterBlanks(data, from);
             if (finders.length == 0 && start > from && data[start] != '{' && data[start] != '[') {
@@ -112,7 +116,8 @@ public final class JsonSpans {
             } else if (!asText || data[start] != '"') {
                 out.append(data, start, end);
             } else if (hasEscape(data, start, end)) {
-                out.append(Objects.requireNonNull(value(data, start, end).text()).getBytes(UTF_8));
+                out.append(
+                        Objects.requireNonNull(value(data, start, end).text()).getBytes(UTF_8));
             } else {
                 out.append(data, start + 1, end - 1);
             }
@@ -124,7 +129,8 @@ public final class JsonSpans {
     public static Reader hasKey(String key) {
         Reader member = member(key, true);
         Reader holder = contains(new JsonValue(JsonValue.quote(key)));
-        return (data, from, to) -> data[from] != '{' ? holder.read(data, from, to) : member.read(data, from, to) == NONE ? 0 : 1;
+        return (data, from, to) ->
+                data[from] != '{' ? holder.read(data, from, to) : member.read(data, from, to) == NONE ? 0 : 1;
     }
 
     /** {@link JsonValue#contains}, which is asked only where the bytes leave a doubt. */
@@ -134,15 +140,21 @@ public final class JsonSpans {
         }
         record Wanted(Reader finder, JsonValue value, byte[] json, boolean hasOneSpelling) {}
         List<Wanted> members = other.members().stream()
-                .map(each -> new Wanted(member(each.key(), true), each.value(), each.value().json().getBytes(UTF_8), each.value().isScalar() && !each.value().type().equals("number")))
+                .map(each -> new Wanted(
+                        member(each.key(), true),
+                        each.value(),
+                        each.value().json().getBytes(UTF_8),
+                        each.value().isScalar() && !each.value().type().equals("number")))
                 .toList();
         return (data, from, to) -> {
             for (Wanted wanted : members) {
                 long found = wanted.finder.read(data, from, to);
                 int start = Utf8Spans.start(found);
                 int end = Utf8Spans.end(found);
-                if (found == NONE || !(Arrays.equals(data, start, end, wanted.json, 0, wanted.json.length)
-                        || (!wanted.hasOneSpelling && value(data, start, end).holdsBriefly(wanted.value)))) {
+                if (found == NONE
+                        || !(Arrays.equals(data, start, end, wanted.json, 0, wanted.json.length)
+                                || (!wanted.hasOneSpelling
+                                        && value(data, start, end).holdsBriefly(wanted.value)))) {
                     return 0;
                 }
                 Work.step((long) end - from);

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
@@ -101,12 +102,19 @@ public record JsonValue(String json) {
     /** Of equal keys the last counts. */
     public Optional<JsonValue> member(String key) {
         byte[] bytes = json.getBytes(UTF_8);
-Work.step(bytes.length);
-long found = JsonSpans.member(key, false).read(bytes, 0, bytes.length);
-return found == JsonSpans.NONE ? Optional.empty() : Optional.of(JsonSpans.value(bytes, Utf8Spans.start(found), Utf8Spans.end(found))); }
+        Work.step(bytes.length);
+        long found = JsonSpans.member(key, false).read(bytes, 0, bytes.length);
+        return found == JsonSpans.NONE
+                ? Optional.empty()
+                : Optional.of(JsonSpans.value(bytes, Utf8Spans.start(found), Utf8Spans.end(found)));
+    }
 
-/** See {@link JsonSpans#hasKey}. */
-public boolean hasKey(String key) { byte[] bytes = json.getBytes(UTF_8); Work.step(bytes.length); return JsonSpans.hasKey(key).read(bytes, 0, bytes.length) != 0; }
+    /** See {@link JsonSpans#hasKey}. */
+    public boolean hasKey(String key) {
+        byte[] bytes = json.getBytes(UTF_8);
+        Work.step(bytes.length);
+        return JsonSpans.hasKey(key).read(bytes, 0, bytes.length) != 0;
+    }
 
     /** jsonb's {@code @>}. At the top an array also contains each of its scalars. */
     public boolean contains(JsonValue other) {

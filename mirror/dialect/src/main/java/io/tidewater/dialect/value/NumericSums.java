@@ -1,12 +1,12 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.base.CharMatcher;
-import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import io.tidewater.pgsql.PgException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the engine sum numerics of any scale exactly, in constant memory: each is split into parts that the engine can
@@ -41,7 +41,7 @@ public final class NumericSums {
         int point = text.indexOf('.') < 0 ? text.length() : text.indexOf('.');
         int scale = Math.max(0, text.length() - point - 1);
         int last = CharMatcher.isNot('0').lastIndexIn(text);
-if (point - first > MAX_DIGITS || last - point > MAX_DIGITS) {
+        if (point - first > MAX_DIGITS || last - point > MAX_DIGITS) {
             throw PgException.unsupported(
                     "summing a numeric of more than " + MAX_DIGITS + " digits before or after the point");
         }
@@ -57,11 +57,13 @@ if (point - first > MAX_DIGITS || last - point > MAX_DIGITS) {
     }
 
     /** The sum, from the sums of the limbs, the greatest scale and the union of the bits. A null limb is zero. */
-public static Number join(List<@Nullable String> limbs, long scale, long specials) {
+    public static Number join(List<@Nullable String> limbs, long scale, long specials) {
         Number sum = BigDecimal.ZERO;
         for (int limb = 0; limb < LIMBS; limb++) {
             String digits = limbs.get(limb);
-if (digits != null) { sum = Numerics.add(sum, new BigDecimal(digits).movePointLeft((limb + 1) * LIMB_DIGITS - MAX_DIGITS)); }
+            if (digits != null) {
+                sum = Numerics.add(sum, new BigDecimal(digits).movePointLeft((limb + 1) * LIMB_DIGITS - MAX_DIGITS));
+            }
         }
         for (int bit = 0; bit < SPECIALS.size(); bit++) {
             sum = (specials >> bit & 1) == 0 ? sum : Numerics.add(sum, SPECIALS.get(bit));

@@ -215,10 +215,13 @@ public final class Numerics {
 
     /** The scale at which a quotient has enough significant digits. It may be negative. */
     public static int significantScale(BigDecimal dividend, BigDecimal divisor) {
-        return significantScale(weight(dividend) - weight(divisor), leadingGroup(dividend), leadingGroup(divisor)); }
+        return significantScale(weight(dividend) - weight(divisor), leadingGroup(dividend), leadingGroup(divisor));
+    }
 
-/** The same, from how many more groups the dividend has before its point, and from the leading group of each. */
-public static int significantScale(int moreGroups, int ofDividend, int ofDivisor) { return MIN_DIGITS - (moreGroups - (ofDividend <= ofDivisor ? 1 : 0)) * GROUP; }
+    /** The same, from how many more groups the dividend has before its point, and from the leading group of each. */
+    public static int significantScale(int moreGroups, int ofDividend, int ofDivisor) {
+        return MIN_DIGITS - (moreGroups - (ofDividend <= ofDivisor ? 1 : 0)) * GROUP;
+    }
 
     public static int leadingGroup(BigDecimal value) {
         return Math.abs(value.scaleByPowerOfTen(-weight(value) * GROUP)

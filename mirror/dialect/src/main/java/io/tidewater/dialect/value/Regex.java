@@ -1,6 +1,5 @@
 package io.tidewater.dialect.value;
 
-import java.util.function.UnaryOperator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -12,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A PostgreSQL regular expression with its flags. */
@@ -29,18 +28,20 @@ public final class Regex {
     private static final long STEPS_PER_CHAR = 100;
     private static final long STEPS_BETWEEN_CHECKS = 1 << 10;
     /** Making the tables takes about as long as so many searches without them. */
-static final int SEARCHES_BEFORE_TABLES = 500;
+    static final int SEARCHES_BEFORE_TABLES = 500;
 
-private static final int BYTES_OF_TABLES = 48 << 10;
+    private static final int BYTES_OF_TABLES = 48 << 10;
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
 
-/** A function that is built on another adds a second one. */
+    /** A function that is built on another adds a second one. */
     private static final Pattern DIRECTORS = Pattern.compile("\\*{3}(\\p{XDigit}+):(?:\\*{3}\\1:)*");
 
     private static final Cache<List<String>, Regex> COMPILED = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
-            .<List<String>, Regex>weigher((_, regex) -> Ints.saturatedCast((regex.tables == null ? 4096 : Regex.BYTES_OF_TABLES) + (long) Regex.BYTES_PER_COMPILED_CHARACTER
-                            * regex.pattern.pattern().length()))
+            .<List<String>, Regex>weigher(
+                    (_, regex) -> Ints.saturatedCast((regex.tables == null ? 4096 : Regex.BYTES_OF_TABLES)
+                            + (long) Regex.BYTES_PER_COMPILED_CHARACTER
+                                    * regex.pattern.pattern().length()))
             .executor(Runnable::run)
             .build();
 
@@ -53,34 +54,48 @@ private static final int BYTES_OF_TABLES = 48 << 10;
 
     private final List<String> key;
 
-/** Threads may miss each other's counts. */
-private int searches;
+    /** Threads may miss each other's counts. */
+    private int searches;
 
-private volatile @Nullable AsciiRegex tables;
+    private volatile @Nullable AsciiRegex tables;
 
-/** Where a match and its groups lie in a text. */
-public static final class Match {
- private final String text;
- private final int[] bounds;
+    /** Where a match and its groups lie in a text. */
+    public static final class Match {
+        private final String text;
+        private final int[] bounds;
 
- private Match(String text, int[] bounds) { this.text = text; this.bounds = bounds; }
+        private Match(String text, int[] bounds) {
+            this.text = text;
+            this.bounds = bounds;
+        }
 
- private Match(String text, MatchResult found) {
-  this(text, new int[2 * (found.groupCount() + 1)]);
-  for (int group = 0; group <= groupCount(); group++) { bounds[2 * group] = found.start(group); bounds[2 * group + 1] = found.end(group); }
- }
+        private Match(String text, MatchResult found) {
+            this(text, new int[2 * (found.groupCount() + 1)]);
+            for (int group = 0; group <= groupCount(); group++) {
+                bounds[2 * group] = found.start(group);
+                bounds[2 * group + 1] = found.end(group);
+            }
+        }
 
- public int start(int group) { return bounds[2 * group]; }
+        public int start(int group) {
+            return bounds[2 * group];
+        }
 
- int end(int group) { return bounds[2 * group + 1]; }
+        int end(int group) {
+            return bounds[2 * group + 1];
+        }
 
- int groupCount() { return bounds.length / 2 - 1; }
+        int groupCount() {
+            return bounds.length / 2 - 1;
+        }
 
- public @Nullable String group(int group) { return start(group) < 0 ? null : text.substring(start(group), end(group)); }
-}
+        public @Nullable String group(int group) {
+            return start(group) < 0 ? null : text.substring(start(group), end(group));
+        }
+    }
 
-Regex(String directed, String flags) {
-key = List.of(directed, flags);
+    Regex(String directed, String flags) {
+        key = List.of(directed, flags);
         Matcher directors = DIRECTORS.matcher(directed);
         Optional<Collation> named = directors.lookingAt() ? Collation.find(directors.group(1)) : Optional.empty();
         String source = named.isPresent() ? directed.substring(directors.end()) : directed;
@@ -121,84 +136,94 @@ key = List.of(directed, flags);
     }
 
     public boolean isFoundIn(String text) {
- return new Search(text, 0, false).findsAny(); }
+        return new Search(text, 0, false).findsAny();
+    }
 
-private @Nullable AsciiRegex tablesIfDue() {
- if (searches < SEARCHES_BEFORE_TABLES && ++searches == SEARCHES_BEFORE_TABLES) {
-  tables = AsciiRegex.of(syntax.java(), c -> collation.covers(syntax.classes(), Character.toString(c))).orElse(null);
-  COMPILED.put(key, this);
- }
- return tables; }
+    private @Nullable AsciiRegex tablesIfDue() {
+        if (searches < SEARCHES_BEFORE_TABLES && ++searches == SEARCHES_BEFORE_TABLES) {
+            tables = AsciiRegex.of(syntax.java(), c -> collation.covers(syntax.classes(), Character.toString(c)))
+                    .orElse(null);
+            COMPILED.put(key, this);
+        }
+        return tables;
+    }
 
-/** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
-public List<List<@Nullable String>> captures(String text) {
- List<List<@Nullable String>> all = new ArrayList<>();
- var search = new Search(text, 0, true);
- for (Match match = search.next(); match != null; match = global ? search.next() : null) {
-  List<@Nullable String> groups = new ArrayList<>();
-  for (int i = Math.min(1, match.groupCount()); i <= match.groupCount(); i++) {
-   Work.charge(2 * Footprint.ofText(match.end(i) - match.start(i)));
-   groups.add(match.group(i));
-  }
-  all.add(groups);
- }
- return all;
-}
+    /** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
+    public List<List<@Nullable String>> captures(String text) {
+        List<List<@Nullable String>> all = new ArrayList<>();
+        var search = new Search(text, 0, true);
+        for (Match match = search.next(); match != null; match = global ? search.next() : null) {
+            List<@Nullable String> groups = new ArrayList<>();
+            for (int i = Math.min(1, match.groupCount()); i <= match.groupCount(); i++) {
+                Work.charge(2 * Footprint.ofText(match.end(i) - match.start(i)));
+                groups.add(match.group(i));
+            }
+            all.add(groups);
+        }
+        return all;
+    }
 
-public @Nullable String firstCapture(String text) {
- Match match = new Search(text, 0, true).next();
- return match == null ? null : match.group(Math.min(1, match.groupCount()));
-}
+    public @Nullable String firstCapture(String text) {
+        Match match = new Search(text, 0, true).next();
+        return match == null ? null : match.group(Math.min(1, match.groupCount()));
+    }
 
-/** The n-th match from the character at {@code start}, both counted from 1. It may lack its groups. */
-public Optional<Match> match(String text, long start, long n) {
- if (start < 1 || n < 1) { throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "a position or count must be at least 1"); }
- else if (start - 1 > text.codePointCount(0, text.length())) { return Optional.empty(); }
- var search = new Search(text, text.offsetByCodePoints(0, (int) start - 1), false);
- Match match = search.next();
- for (long i = 1; i < n && match != null; i++) { match = search.next(); }
- return Optional.ofNullable(match);
-}
+    /** The n-th match from the character at {@code start}, both counted from 1. It may lack its groups. */
+    public Optional<Match> match(String text, long start, long n) {
+        if (start < 1 || n < 1) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "a position or count must be at least 1");
+        } else if (start - 1 > text.codePointCount(0, text.length())) {
+            return Optional.empty();
+        }
+        var search = new Search(text, text.offsetByCodePoints(0, (int) start - 1), false);
+        Match match = search.next();
+        for (long i = 1; i < n && match != null; i++) {
+            match = search.next();
+        }
+        return Optional.ofNullable(match);
+    }
 
-public int count(String text) {
- int count = 0;
- for (var search = new Search(text, 0, false); search.next() != null; ) { count++; }
- return count;
-}
+    public int count(String text) {
+        int count = 0;
+        for (var search = new Search(text, 0, false); search.next() != null; ) {
+            count++;
+        }
+        return count;
+    }
 
-/** What replaces the first match in a text, or with the flag g each. */
-public UnaryOperator<String> replacing(String replacement) {
- boolean withGroups = GROUP_REFERENCE.matcher(replacement).find();
- return text -> {
-  var out = new StringBuilder();
-  int copied = 0;
-  var search = new Search(text, 0, withGroups);
-  for (Match match = search.next(); match != null; match = global ? search.next() : null) {
-   out.append(text, copied, match.start(0));
-   expand(replacement, match, out);
-   copied = match.end(0);
-  }
-  return out.append(text, copied, text.length()).toString();
- };
-}
+    /** What replaces the first match in a text, or with the flag g each. */
+    public UnaryOperator<String> replacing(String replacement) {
+        boolean withGroups = GROUP_REFERENCE.matcher(replacement).find();
+        return text -> {
+            var out = new StringBuilder();
+            int copied = 0;
+            var search = new Search(text, 0, withGroups);
+            for (Match match = search.next(); match != null; match = global ? search.next() : null) {
+                out.append(text, copied, match.start(0));
+                expand(replacement, match, out);
+                copied = match.end(0);
+            }
+            return out.append(text, copied, text.length()).toString();
+        };
+    }
 
-/** Empty matches at either end, or right after another match, do not split. */
-public List<String> split(String text) {
- List<String> parts = new ArrayList<>();
- int from = 0;
- var search = new Search(text, 0, false);
- for (Match match; (match = search.next()) != null; ) {
-  if (match.start(0) < text.length() && match.end(0) > from) {
-   Work.charge(Footprint.OBJECT);
-   parts.add(text.substring(from, match.start(0)));
-   from = match.end(0);
-  }
- }
- parts.add(text.substring(from));
- return parts;
-}
+    /** Empty matches at either end, or right after another match, do not split. */
+    public List<String> split(String text) {
+        List<String> parts = new ArrayList<>();
+        int from = 0;
+        var search = new Search(text, 0, false);
+        for (Match match; (match = search.next()) != null; ) {
+            if (match.start(0) < text.length() && match.end(0) > from) {
+                Work.charge(Footprint.OBJECT);
+                parts.add(text.substring(from, match.start(0)));
+                from = match.end(0);
+            }
+        }
+        parts.add(text.substring(from));
+        return parts;
+    }
 
-private void requireClearGroups() {
+    private void requireClearGroups() {
         if (unclearGroups != null) {
             throw PgException.unsupported("extracting " + unclearGroups);
         }
@@ -234,52 +259,76 @@ private void requireClearGroups() {
     }
 
     /** The matches in one text. Each is found only when it is asked for. */
-private final class Search {
- private final String text;
- private final boolean withGroups;
- private final @Nullable AsciiRegex quick;
- 
-/** Null if Java is to search the text. */
-private final byte @Nullable [] ascii;
+    private final class Search {
+        private final String text;
+        private final boolean withGroups;
+        private final @Nullable AsciiRegex quick;
 
-private @Nullable Matcher matcher;
- private int from;
+        /** Null if Java is to search the text. */
+        private final byte @Nullable [] ascii;
 
- Search(String text, int start, boolean withGroups) {
-  if (withGroups) { requireClearGroups(); }
-  this.text = text;
-  this.withGroups = withGroups;
-  from = start;
-  quick = tablesIfDue();
-ascii = quick == null ? null : quick.bytesOf(text);
-if (ascii == null) { collation.require(syntax.classes(), text); }
-}
+        private @Nullable Matcher matcher;
+        private int from;
 
-boolean findsAny() { return quick != null && ascii != null ? quick.isFoundIn(ascii) : guarded(() -> matcher().find()); }
+        Search(String text, int start, boolean withGroups) {
+            if (withGroups) {
+                requireClearGroups();
+            }
+            this.text = text;
+            this.withGroups = withGroups;
+            from = start;
+            quick = tablesIfDue();
+            ascii = quick == null ? null : quick.bytesOf(text);
+            if (ascii == null) {
+                collation.require(syntax.classes(), text);
+            }
+        }
 
-private Matcher matcher() {
- if (matcher == null) { matcher = pattern.matcher(new Metered(text)).useTransparentBounds(true).useAnchoringBounds(false); }
- return matcher;
-}
+        boolean findsAny() {
+            return quick != null && ascii != null
+                    ? quick.isFoundIn(ascii)
+                    : guarded(() -> matcher().find());
+        }
 
-@Nullable Match next() {
-if (unclearExtent) { throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy"); }
-  Match match = from > text.length() ? null : find();
-  if (match != null) { from = match.end(0) > match.start(0) ? match.end(0) : after(text, match.end(0)); }
-  return match;
- }
+        private Matcher matcher() {
+            if (matcher == null) {
+                matcher = pattern.matcher(new Metered(text))
+                        .useTransparentBounds(true)
+                        .useAnchoringBounds(false);
+            }
+            return matcher;
+        }
 
- private @Nullable Match find() {
-  if (quick != null && ascii != null && ascii.length <= AsciiRegex.MAX_LENGTH_FOR_EXTENTS) {
-   long extent = quick.extent(ascii, from);
-   if (extent < 0) { return null; }
-   int[] bounds = quick.bounds(ascii, extent, withGroups);
-   if (bounds != null) { return new Match(text, bounds); }
-  }
-  Matcher java = matcher();
-  return guarded(() -> java.find(from)) ? new Match(text, guarded(() -> syntax.canRunLong() ? shortest(java, text) : longest(java, text))) : null;
- }
-}
+        @Nullable
+        Match next() {
+            if (unclearExtent) {
+                throw PgException.unsupported(
+                        "extracting with a regular expression that is both greedy and non-greedy");
+            }
+            Match match = from > text.length() ? null : find();
+            if (match != null) {
+                from = match.end(0) > match.start(0) ? match.end(0) : after(text, match.end(0));
+            }
+            return match;
+        }
+
+        private @Nullable Match find() {
+            if (quick != null && ascii != null && ascii.length <= AsciiRegex.MAX_LENGTH_FOR_EXTENTS) {
+                long extent = quick.extent(ascii, from);
+                if (extent < 0) {
+                    return null;
+                }
+                int[] bounds = quick.bounds(ascii, extent, withGroups);
+                if (bounds != null) {
+                    return new Match(text, bounds);
+                }
+            }
+            Matcher java = matcher();
+            return guarded(() -> java.find(from))
+                    ? new Match(text, guarded(() -> syntax.canRunLong() ? shortest(java, text) : longest(java, text)))
+                    : null;
+        }
+    }
 
     private static MatchResult shortest(Matcher matcher, String text) {
         MatchResult first = matcher.toMatchResult();

@@ -1,18 +1,18 @@
 package io.tidewater.dialect.value;
 
-import java.util.HashMap;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Deque;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.Optional;
-import java.util.Map;
 import io.tidewater.dialect.value.RegexProgram.Action;
 import io.tidewater.dialect.value.RegexProgram.Step;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A {@link RegexProgram} as a table, which reads each character of an ASCII text once. It never changes. */
 final class RegexAutomaton {
@@ -58,7 +58,8 @@ final class RegexAutomaton {
         }
         int width = 1 + takers.size();
         List<BitSet> states = new ArrayList<>(List.of(
-                reached(steps, IntStream.of(program.first()), true, false), reached(steps, IntStream.of(program.first()), false, false)));
+                reached(steps, IntStream.of(program.first()), true, false),
+                reached(steps, IntStream.of(program.first()), false, false)));
         Map<BitSet, Integer> numbers = new HashMap<>(Map.of(states.getLast(), 1));
         char[] table = new char[MAX_CELLS];
         for (int number = 0; number < states.size(); number++) {
@@ -68,12 +69,16 @@ final class RegexAutomaton {
             BitSet state = states.get(number);
             table[number * width] = verdict(steps, state, number == 0);
             for (int column = 1; column < width; column++) {
-                IntStream nexts = state.stream().filter(takers.get(column - 1)::get).map(step -> steps.get(step).next());
-                BitSet next = reached(steps, searches ? IntStream.concat(nexts, IntStream.of(program.first())) : nexts, false, false);
-                table[number * width + column] = (char) (width * numbers.computeIfAbsent(next, _ -> {
-                    states.add(next);
-                    return states.size() - 1;
-                }));
+                IntStream nexts = state.stream()
+                        .filter(takers.get(column - 1)::get)
+                        .map(step -> steps.get(step).next());
+                BitSet next = reached(
+                        steps, searches ? IntStream.concat(nexts, IntStream.of(program.first())) : nexts, false, false);
+                table[number * width + column] = (char) (width
+                        * numbers.computeIfAbsent(next, _ -> {
+                            states.add(next);
+                            return states.size() - 1;
+                        }));
             }
         }
         return Optional.of(new RegexAutomaton(classes, Arrays.copyOf(table, states.size() * width), width));
@@ -81,7 +86,11 @@ final class RegexAutomaton {
 
     /** The step that accepts is the program's first in number. */
     private static char verdict(List<Step> steps, BitSet state, boolean atStart) {
-        return state.isEmpty() ? FAILS : state.get(0) ? ACCEPTS : reached(steps, state.stream(), atStart, true).get(0) ? ACCEPTS_AT_END : OPEN;
+        return state.isEmpty()
+                ? FAILS
+                : state.get(0)
+                        ? ACCEPTS
+                        : reached(steps, state.stream(), atStart, true).get(0) ? ACCEPTS_AT_END : OPEN;
     }
 
     /** The steps that wait for a character or for the end, or that accept, to which these lead without taking one. */
@@ -109,17 +118,23 @@ final class RegexAutomaton {
 
     /** Where the shortest or the longest match ends, or -1. */
     int end(byte[] text, int start, boolean longest) {
- int row = start == 0 ? 0 : laterStart;
- int end = -1;
- for (int at = start; table[row] != FAILS; at++) {
-  if (table[row] == ACCEPTS && !longest) { return at; }
-  // While the row stays the same, no look into the table has to wait for the one before.
-  int next = row;
-  while (at < text.length && (next = table[row + 1 + classes[text[at]]]) == row) { at++; }
-  if (at == text.length) { return table[row] == OPEN ? end : at; }
-  end = table[row] == ACCEPTS ? at : end;
-  row = next;
- }
- return end;
-}
+        int row = start == 0 ? 0 : laterStart;
+        int end = -1;
+        for (int at = start; table[row] != FAILS; at++) {
+            if (table[row] == ACCEPTS && !longest) {
+                return at;
+            }
+            // While the row stays the same, no look into the table has to wait for the one before.
+            int next = row;
+            while (at < text.length && (next = table[row + 1 + classes[text[at]]]) == row) {
+                at++;
+            }
+            if (at == text.length) {
+                return table[row] == OPEN ? end : at;
+            }
+            end = table[row] == ACCEPTS ? at : end;
+            row = next;
+        }
+        return end;
+    }
 }

@@ -1,16 +1,17 @@
 package io.tidewater.dialect.value;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.regex.Matcher;
-import com.google.common.base.CharMatcher;
-import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A regular expression as a graph of steps over ASCII. It is read from what {@link RegexSyntax} writes, and Java says which
  * characters each class has. There is none for lookarounds, back references, lazy quantifiers, captures that repeat, or repeats of
@@ -37,9 +38,11 @@ final class RegexProgram {
     }
 
     /** @param low a bit for each of the first 64 characters that it takes */
-record Step(Action action, int next, int other, long low, long high) {
- boolean takes(int character) { return (((character < Long.SIZE ? low : high) >>> character) & 1) != 0; }
-}
+    record Step(Action action, int next, int other, long low, long high) {
+        boolean takes(int character) {
+            return (((character < Long.SIZE ? low : high) >>> character) & 1) != 0;
+        }
+    }
 
     /** @param emitter adds its steps ahead of the given one, and returns the first of them */
     private record Part(IntUnaryOperator emitter, boolean canBeEmpty) {}
@@ -65,7 +68,9 @@ record Step(Action action, int next, int other, long low, long high) {
 
     static Optional<RegexProgram> of(String java) {
         try {
-            return java.length() > MAX_SOURCE  || CharMatcher.anyOf("(|").countIn(java) > MAX_STEPS ? Optional.empty() : Optional.of(new RegexProgram(java));
+            return java.length() > MAX_SOURCE || CharMatcher.anyOf("(|").countIn(java) > MAX_STEPS
+                    ? Optional.empty()
+                    : Optional.of(new RegexProgram(java));
         } catch (Unfit _) {
             return Optional.empty();
         }
@@ -89,42 +94,47 @@ record Step(Action action, int next, int other, long low, long high) {
         Arrays.fill(bounds, -1);
         bounds[0] = start;
         bounds[1] = end;
-        // Threes of a step and the first and last position to go back to, or of a bound's complement and its former value.
-int[] undo = new int[24];
-int size = 0;
-int position = start;
-for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
- Step step = steps.get(index);
- Step next = steps.get(step.next);
- boolean isRun = next.action == Action.TAKE && next.next == index;
- index = step.next;
- undo = size < undo.length ? undo : Arrays.copyOf(undo, 2 * size);
- boolean holds = switch (step.action) {
-  case TAKE -> position < end && step.takes(text[position++]);
-  case CHOOSE -> {
-   undo[size++] = step.other;
-   undo[size++] = position;
-   for (; isRun && position < end && next.takes(text[position]); position++) { tries++; }
-   undo[size++] = position;
-   yield !isRun;
-  }
-  case MARK -> {
-   undo[size] = ~step.other;
-   undo[size + 1] = bounds[step.other];
-   size += 3;
-   bounds[step.other] = position;
-   yield true;
-  }
-  case AT_START -> position == 0;
-  case AT_END -> position == text.length;
-  case ACCEPT -> position == end;
- };
- if (!holds) {
-  for (; undo[size - 3] < 0; size -= 3) { bounds[~undo[size - 3]] = undo[size - 2]; }
-  index = undo[size - 3];
-  position = undo[size - 1]--;
-  size -= position == undo[size - 2] ? 3 : 0;
- } else if (step.action == Action.ACCEPT) {
+        // Threes of a step and the first and last position to go back to, or of a bound's complement and its former
+        // value.
+        int[] undo = new int[24];
+        int size = 0;
+        int position = start;
+        for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
+            Step step = steps.get(index);
+            Step next = steps.get(step.next);
+            boolean isRun = next.action == Action.TAKE && next.next == index;
+            index = step.next;
+            undo = size < undo.length ? undo : Arrays.copyOf(undo, 2 * size);
+            boolean holds = switch (step.action) {
+                case TAKE -> position < end && step.takes(text[position++]);
+                case CHOOSE -> {
+                    undo[size++] = step.other;
+                    undo[size++] = position;
+                    for (; isRun && position < end && next.takes(text[position]); position++) {
+                        tries++;
+                    }
+                    undo[size++] = position;
+                    yield !isRun;
+                }
+                case MARK -> {
+                    undo[size] = ~step.other;
+                    undo[size + 1] = bounds[step.other];
+                    size += 3;
+                    bounds[step.other] = position;
+                    yield true;
+                }
+                case AT_START -> position == 0;
+                case AT_END -> position == text.length;
+                case ACCEPT -> position == end;
+            };
+            if (!holds) {
+                for (; undo[size - 3] < 0; size -= 3) {
+                    bounds[~undo[size - 3]] = undo[size - 2];
+                }
+                index = undo[size - 3];
+                position = undo[size - 1]--;
+                size -= position == undo[size - 2] ? 3 : 0;
+            } else if (step.action == Action.ACCEPT) {
                 return bounds;
             }
         }
@@ -137,7 +147,9 @@ for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
             return left;
         }
         Part right = alternatives();
-        return new Part(next -> add(Action.CHOOSE, left.emitter.applyAsInt(next), right.emitter.applyAsInt(next)), left.canBeEmpty || right.canBeEmpty);
+        return new Part(
+                next -> add(Action.CHOOSE, left.emitter.applyAsInt(next), right.emitter.applyAsInt(next)),
+                left.canBeEmpty || right.canBeEmpty);
     }
 
     private Part sequence() {
@@ -147,13 +159,15 @@ for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
                 parts.add(repeated());
             }
         }
-        return new Part(next -> {
-            int start = next;
-            for (Part part : parts.reversed()) {
-                start = part.emitter.applyAsInt(start);
-            }
-            return start;
-        }, parts.stream().allMatch(Part::canBeEmpty));
+        return new Part(
+                next -> {
+                    int start = next;
+                    for (Part part : parts.reversed()) {
+                        start = part.emitter.applyAsInt(start);
+                    }
+                    return start;
+                },
+                parts.stream().allMatch(Part::canBeEmpty));
     }
 
     private Part repeated() {
@@ -166,20 +180,23 @@ for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
         at = quantifier.end();
         String sign = quantifier.group(1);
         int least = sign == null ? Integer.parseInt(quantifier.group(2)) : sign.equals("+") ? 1 : 0;
-        String most = sign != null ? (sign.equals("?") ? "1" : "") : quantifier.group(quantifier.group(3) == null ? 2 : 4);
+        String most =
+                sign != null ? (sign.equals("?") ? "1" : "") : quantifier.group(quantifier.group(3) == null ? 2 : 4);
         if (once.canBeEmpty || (groups > groupsBefore && !"?".equals(sign))) {
             throw new Unfit();
         }
-        return new Part(next -> {
-            int start = most.isEmpty() ? loop(once, next) : next;
-            for (int optional = most.isEmpty() ? 0 : Integer.parseInt(most) - least; optional > 0; optional--) {
-                start = add(Action.CHOOSE, once.emitter.applyAsInt(start), next);
-            }
-            for (int i = 0; i < least; i++) {
-                start = once.emitter.applyAsInt(start);
-            }
-            return start;
-        }, least == 0);
+        return new Part(
+                next -> {
+                    int start = most.isEmpty() ? loop(once, next) : next;
+                    for (int optional = most.isEmpty() ? 0 : Integer.parseInt(most) - least; optional > 0; optional--) {
+                        start = add(Action.CHOOSE, once.emitter.applyAsInt(start), next);
+                    }
+                    for (int i = 0; i < least; i++) {
+                        start = once.emitter.applyAsInt(start);
+                    }
+                    return start;
+                },
+                least == 0);
     }
 
     private int loop(Part once, int next) {
@@ -198,13 +215,18 @@ for (int index = first, tries = 0; tries < MAX_TRIES; tries++) {
         } else if (accept("(")) {
             int group = ++groups;
             Part inner = restOfGroup();
-            return new Part(next -> add(Action.MARK, inner.emitter.applyAsInt(add(Action.MARK, next, 2 * group + 1)), 2 * group), inner.canBeEmpty);
+            return new Part(
+                    next -> add(
+                            Action.MARK, inner.emitter.applyAsInt(add(Action.MARK, next, 2 * group + 1)), 2 * group),
+                    inner.canBeEmpty);
         }
         Matcher one = Pattern.compile(oneCharacter(), Pattern.DOTALL).matcher("");
         var characters = new BitSet(ASCII);
-        IntStream.range(0, ASCII).filter(c -> one.reset(Character.toString(c)).matches()).forEach(characters::set);
+        IntStream.range(0, ASCII)
+                .filter(c -> one.reset(Character.toString(c)).matches())
+                .forEach(characters::set);
         long[] words = Arrays.copyOf(characters.toLongArray(), 2);
-return new Part(next -> add(new Step(Action.TAKE, next, 0, words[0], words[1])), false);
+        return new Part(next -> add(new Step(Action.TAKE, next, 0, words[0], words[1])), false);
     }
 
     private Part restOfGroup() {

@@ -1,6 +1,5 @@
 package io.tidewater.dialect.value;
 
-import java.util.function.UnaryOperator;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,8 @@ public final class Texts {
     }
 
     private static String pad(String text, long length, boolean onLeft) {
-return Objects.requireNonNull(Utf8Spans.written(text, Utf8Spans.padding(length, new byte[] {' '}, onLeft))); }
+        return Objects.requireNonNull(Utf8Spans.written(text, Utf8Spans.padding(length, new byte[] {' '}, onLeft)));
+    }
 
     /** {@link String#indexOf} can take the product of the two lengths, and cannot be stopped. */
     private static int find(String text, String part, int from) {
@@ -107,13 +108,16 @@ return Objects.requireNonNull(Utf8Spans.written(text, Utf8Spans.padding(length, 
             Work.charge(places.putIfAbsent(sources[i], i) == null ? 2 * Footprint.OBJECT : 0);
         }
         int[] targets = to.codePoints().toArray();
-        return text -> { var out = new StringBuilder(text.length());
-        text.codePoints().forEach(c -> {
-            int index = places.getOrDefault(c, -1);
-            if (index < targets.length) {
-                out.appendCodePoint(index < 0 ? c : targets[index]);
-            }
-        }); return out.toString(); };
+        return text -> {
+            var out = new StringBuilder(text.length());
+            text.codePoints().forEach(c -> {
+                int index = places.getOrDefault(c, -1);
+                if (index < targets.length) {
+                    out.appendCodePoint(index < 0 ? c : targets[index]);
+                }
+            });
+            return out.toString();
+        };
     }
 
     public static List<String> split(String text, String separator) {
@@ -163,8 +167,8 @@ return Objects.requireNonNull(Utf8Spans.written(text, Utf8Spans.padding(length, 
             String text = formatted(specifier.group(4), arguments.get(next - 1), quoteAll);
             int width = Math.max(length(text), Integer.parseInt("0" + specifier.group(3)));
             Work.charge(BYTES_PER_BUILT_CHARACTER * (long) width);
-            checkLength(out.append(pad(text, width, specifier.group(2).isEmpty()))
-                    .length());
+            checkLength(
+                    out.append(pad(text, width, specifier.group(2).isEmpty())).length());
         }
         return specifier.appendTail(out).toString();
     }

@@ -1,8 +1,10 @@
 package io.tidewater.dialect.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.base.Work;
 import java.util.Arrays;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Bytes that grow at their end. Its memory is charged to the {@link Work}. */
 public final class Utf8Builder {
     private byte[] data = new byte[0];

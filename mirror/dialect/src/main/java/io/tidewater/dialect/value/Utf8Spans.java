@@ -1,24 +1,24 @@
 package io.tidewater.dialect.value;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** String functions on UTF-8 where it lies, in {@code data[from..to)}. Positions count code points from 1. */
 public final class Utf8Spans {
     /** Comparing so many bytes is not worth a note to the {@link Work}. */
     static final int SHORT = 32;
 
-private static final long ONES = 0x0101010101010101L;
+    private static final long ONES = 0x0101010101010101L;
 
-private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Gives a number, a truth as 1 or 0, or a {@link #span}. */
     public interface Reader {
@@ -26,48 +26,58 @@ private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long
     }
 
     /** Appends a text, or gives false for null. */
-public interface Writer { boolean write(byte[] data, int from, int to, Utf8Builder out); }
+    public interface Writer {
+        boolean write(byte[] data, int from, int to, Utf8Builder out);
+    }
 
-private Utf8Spans() {}
+    private Utf8Spans() {}
 
-public static @Nullable String written(String text, Writer writer) {
- byte[] bytes = text.getBytes(UTF_8);
- var out = new Utf8Builder();
- return writer.write(bytes, 0, bytes.length, out) ? out.toString() : null;
-}
+    public static @Nullable String written(String text, Writer writer) {
+        byte[] bytes = text.getBytes(UTF_8);
+        var out = new Utf8Builder();
+        return writer.write(bytes, 0, bytes.length, out) ? out.toString() : null;
+    }
 
-/** For a function that needs a string. What it charges ends with it. */
-public static Writer byString(Function<String, @Nullable String> function) {
- return (data, from, to, out) -> {
-  long held = Work.heldBytes();
-  String result = function.apply(new String(data, from, to - from, UTF_8));
-  Work.backTo(held);
-  if (result != null) { out.append(result.getBytes(UTF_8)); }
-  return result != null;
- };
-}
+    /** For a function that needs a string. What it charges ends with it. */
+    public static Writer byString(Function<String, @Nullable String> function) {
+        return (data, from, to, out) -> {
+            long held = Work.heldBytes();
+            String result = function.apply(new String(data, from, to - from, UTF_8));
+            Work.backTo(held);
+            if (result != null) {
+                out.append(result.getBytes(UTF_8));
+            }
+            return result != null;
+        };
+    }
 
-/** Where the first of two bytes stands, or {@code to}. It looks at eight at a time. */
-static int findEither(int one, int other, byte[] data, int from, int to) {
- for (int at = from; at < to; at += Long.BYTES) {
-  long word = word(data, at);
-  long first = word ^ (ONES * one);
-  long second = word ^ (ONES * other);
-  long zeros = (((first - ONES) & ~first) | ((second - ONES) & ~second)) & (ONES << 7);
-  if (zeros != 0) { return Math.min(at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE, to); }
- }
- return to;
-}
+    /** Where the first of two bytes stands, or {@code to}. It looks at eight at a time. */
+    static int findEither(int one, int other, byte[] data, int from, int to) {
+        for (int at = from; at < to; at += Long.BYTES) {
+            long word = word(data, at);
+            long first = word ^ (ONES * one);
+            long second = word ^ (ONES * other);
+            long zeros = (((first - ONES) & ~first) | ((second - ONES) & ~second)) & (ONES << 7);
+            if (zeros != 0) {
+                return Math.min(at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE, to);
+            }
+        }
+        return to;
+    }
 
     /** Eight bytes, the first of them lowest. Those beyond the array are zeros. */
-public static long word(byte[] data, int at) {
- if (at <= data.length - Long.BYTES) { return (long) WORDS.get(data, at); }
- long word = 0;
- for (int i = data.length - 1; i >= at; i--) { word = word << Byte.SIZE | (data[i] & 0xff); }
- return word;
-}
+    public static long word(byte[] data, int at) {
+        if (at <= data.length - Long.BYTES) {
+            return (long) WORDS.get(data, at);
+        }
+        long word = 0;
+        for (int i = data.length - 1; i >= at; i--) {
+            word = word << Byte.SIZE | (data[i] & 0xff);
+        }
+        return word;
+    }
 
-/** A range of bytes as one long. */
+    /** A range of bytes as one long. */
     public static long span(int start, int end) {
         return (long) start << Integer.SIZE | end;
     }
@@ -168,42 +178,52 @@ public static long word(byte[] data, int at) {
     }
 
     public static Writer replacing(byte[] part, byte[] by) {
- return (data, from, to, out) -> {
-  int copied = from;
-  long added = 0;
-  for (int found; part.length > 0 && (found = find(part, data, copied, to)) >= 0; copied = found + part.length) {
-   added += by.length;
-   Texts.checkLength(added);
-   out.append(data, copied, found);
-   out.append(by);
-  }
-  out.append(data, copied, to);
-  return true;
- };
-}
+        return (data, from, to, out) -> {
+            int copied = from;
+            long added = 0;
+            for (int found;
+                    part.length > 0 && (found = find(part, data, copied, to)) >= 0;
+                    copied = found + part.length) {
+                added += by.length;
+                Texts.checkLength(added);
+                out.append(data, copied, found);
+                out.append(by);
+            }
+            out.append(data, copied, to);
+            return true;
+        };
+    }
 
-public static Writer padding(long length, byte[] fill, boolean onLeft) {
- long fillLength = length(fill, 0, fill.length);
- return (data, from, to, out) -> {
-  long missing = fillLength == 0 ? 0 : length - length(data, from, to);
-  Texts.checkLength(missing);
-  int end = skip(length, data, from, to);
-  out.append(data, from, onLeft ? from : end);
-  if (fill.length == 1) { out.repeat(fill[0], (int) Math.max(missing, 0)); } else {
-  for (; missing > 0; missing -= fillLength) { out.append(fill, 0, skip(missing, fill, 0, fill.length)); } }
-  out.append(data, from, onLeft ? end : from);
-  return true;
- };
-}
+    public static Writer padding(long length, byte[] fill, boolean onLeft) {
+        long fillLength = length(fill, 0, fill.length);
+        return (data, from, to, out) -> {
+            long missing = fillLength == 0 ? 0 : length - length(data, from, to);
+            Texts.checkLength(missing);
+            int end = skip(length, data, from, to);
+            out.append(data, from, onLeft ? from : end);
+            if (fill.length == 1) {
+                out.repeat(fill[0], (int) Math.max(missing, 0));
+            } else {
+                for (; missing > 0; missing -= fillLength) {
+                    out.append(fill, 0, skip(missing, fill, 0, fill.length));
+                }
+            }
+            out.append(data, from, onLeft ? end : from);
+            return true;
+        };
+    }
 
-public static boolean reverse(byte[] data, int from, int to, Utf8Builder out) {
- for (int at = to - 1, end = to; at >= from; at--) {
-  if (!continues(data[at])) { out.append(data, at, end); end = at; }
- }
- return true;
-}
+    public static boolean reverse(byte[] data, int from, int to, Utf8Builder out) {
+        for (int at = to - 1, end = to; at >= from; at--) {
+            if (!continues(data[at])) {
+                out.append(data, at, end);
+                end = at;
+            }
+        }
+        return true;
+    }
 
-private static long count(byte[] part, byte[] data, int from, int to) {
+    private static long count(byte[] part, byte[] data, int from, int to) {
         long count = 0;
         for (int at = find(part, data, from, to); at >= 0; at = find(part, data, at + part.length, to)) {
             count++;
@@ -217,8 +237,9 @@ private static long count(byte[] part, byte[] data, int from, int to) {
             return from;
         }
         int first = Byte.toUnsignedInt(part[0]);
-int limit = to - part.length + 1;
-for (int at = from; (at = findEither(first, first, data, at, limit)) < limit; at++) { if (standsAt(part, data, at)) {
+        int limit = to - part.length + 1;
+        for (int at = from; (at = findEither(first, first, data, at, limit)) < limit; at++) {
+            if (standsAt(part, data, at)) {
                 return at;
             }
         }

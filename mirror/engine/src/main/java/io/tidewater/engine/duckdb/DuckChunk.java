@@ -1,7 +1,7 @@
 package io.tidewater.engine.duckdb;
 
-import java.util.stream.LongStream;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Up to {@link #CAPACITY} rows in DuckDB's memory. */
@@ -30,9 +30,13 @@ public final class DuckChunk {
     }
 
     static List<DuckType> typesOf(long handle) {
-return LongStream.range(0, Api.DATA_CHUNK_GET_COLUMN_COUNT.call(handle)).mapToObj(i -> DuckType.consume(Api.VECTOR_GET_COLUMN_TYPE.call(Api.DATA_CHUNK_GET_VECTOR.call(handle, i)))).toList(); }
+        return LongStream.range(0, Api.DATA_CHUNK_GET_COLUMN_COUNT.call(handle))
+                .mapToObj(i ->
+                        DuckType.consume(Api.VECTOR_GET_COLUMN_TYPE.call(Api.DATA_CHUNK_GET_VECTOR.call(handle, i))))
+                .toList();
+    }
 
-public int rows() {
+    public int rows() {
         return rows;
     }
 

@@ -29,8 +29,8 @@ public record DuckType(Kind kind, int precision, int scale) {
         STRUCT(25, 0),
         UUID(27, 16),
         /** For a parameter alone. */
-ANY(34, 0),
-NULL(36, 4),
+        ANY(34, 0),
+        NULL(36, 4),
         /** Any other type. Its values cannot be read. */
         OTHER(0, 0);
 

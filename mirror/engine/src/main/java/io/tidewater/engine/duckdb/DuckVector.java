@@ -1,6 +1,5 @@
 package io.tidewater.engine.duckdb;
 
-import io.tidewater.table.vector.Bits;
 import static io.tidewater.engine.duckdb.Api.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
@@ -9,6 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
+import io.tidewater.table.vector.Bits;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -93,9 +93,11 @@ public final class DuckVector {
         return row == 0 ? this : new DuckVector(handle, type, null, first + row);
     }
 
-    public boolean mayHaveNulls() { return validity != 0; }
+    public boolean mayHaveNulls() {
+        return validity != 0;
+    }
 
-public boolean isNull(int row) {
+    public boolean isNull(int row) {
         int bit = first + row;
         return validity != 0 && (MEMORY.get(JAVA_LONG, validity + 8L * (bit >>> 6)) & (1L << bit)) == 0;
     }
@@ -134,30 +136,36 @@ public boolean isNull(int row) {
     }
 
     /** Zero unless it holds strings. */
-public long stringBytes(int from, int to) {
- long bytes = 0;
- for (int row = type.isString() ? from : to; row < to; row++) { bytes += isNull(row) ? 0 : length(row); }
- return bytes;
-}
+    public long stringBytes(int from, int to) {
+        long bytes = 0;
+        for (int row = type.isString() ? from : to; row < to; row++) {
+            bytes += isNull(row) ? 0 : length(row);
+        }
+        return bytes;
+    }
 
-/** The strings of these rows, each at its offset. Strings that follow each other in memory take one copy. */
-public byte[] getStrings(int[] rows, int[] offsets) {
- byte[] bytes = new byte[Math.addExact(offsets[offsets.length - 1], 2 * Long.BYTES)];
- for (int i = 0; i < offsets.length - 1; i++) {
-  int at = offsets[i];
-  long high = getHigh(rows[i]);
-  if (offsets[i + 1] - at <= INLINE_BYTES) {
-   WORDS.set(bytes, at, getLow(rows[i]) >>> Integer.SIZE);
-   WORDS.set(bytes, at + Integer.BYTES, high);
-   continue;
-  }
-  while (i + 2 < offsets.length && offsets[i + 2] - offsets[i + 1] > INLINE_BYTES && getHigh(rows[i + 1]) == high + offsets[i + 1] - at) { i++; }
-  MemorySegment.copy(MEMORY, JAVA_BYTE, high, bytes, at, offsets[i + 1] - at);
- }
- return bytes;
-}
+    /** The strings of these rows, each at its offset. Strings that follow each other in memory take one copy. */
+    public byte[] getStrings(int[] rows, int[] offsets) {
+        byte[] bytes = new byte[Math.addExact(offsets[offsets.length - 1], 2 * Long.BYTES)];
+        for (int i = 0; i < offsets.length - 1; i++) {
+            int at = offsets[i];
+            long high = getHigh(rows[i]);
+            if (offsets[i + 1] - at <= INLINE_BYTES) {
+                WORDS.set(bytes, at, getLow(rows[i]) >>> Integer.SIZE);
+                WORDS.set(bytes, at + Integer.BYTES, high);
+                continue;
+            }
+            while (i + 2 < offsets.length
+                    && offsets[i + 2] - offsets[i + 1] > INLINE_BYTES
+                    && getHigh(rows[i + 1]) == high + offsets[i + 1] - at) {
+                i++;
+            }
+            MemorySegment.copy(MEMORY, JAVA_BYTE, high, bytes, at, offsets[i + 1] - at);
+        }
+        return bytes;
+    }
 
-public byte[] getBytes(int row) {
+    public byte[] getBytes(int row) {
         byte[] bytes = new byte[length(row)];
         copyBytes(row, bytes, 0);
         return bytes;
@@ -227,18 +235,28 @@ public byte[] getBytes(int row) {
     }
 
     /** Marks the rows whose bits are set, of {@code count} bits that begin at {@code from}. */
-public void setNulls(int at, long @Nullable [] nulls, int from, int count) {
- if (nulls == null) { return; }
- int words = (at | from) % Long.SIZE == 0 ? count / Long.SIZE : 0;
- if (words > 0 && validity == 0) { makeValidity(); }
- for (int i = 0; i < words; i++) {
-  long word = validity + 8L * (at / Long.SIZE + i);
-  MEMORY.set(JAVA_LONG, word, MEMORY.get(JAVA_LONG, word) & ~nulls[from / Long.SIZE + i]);
- }
- for (int i = words * Long.SIZE; i < count; i++) { if (Bits.get(nulls, from + i)) { setNull(at + i); } }
-}
+    public void setNulls(int at, long @Nullable [] nulls, int from, int count) {
+        if (nulls == null) {
+            return;
+        }
+        int words = (at | from) % Long.SIZE == 0 ? count / Long.SIZE : 0;
+        if (words > 0 && validity == 0) {
+            makeValidity();
+        }
+        for (int i = 0; i < words; i++) {
+            long word = validity + 8L * (at / Long.SIZE + i);
+            MEMORY.set(JAVA_LONG, word, MEMORY.get(JAVA_LONG, word) & ~nulls[from / Long.SIZE + i]);
+        }
+        for (int i = words * Long.SIZE; i < count; i++) {
+            if (Bits.get(nulls, from + i)) {
+                setNull(at + i);
+            }
+        }
+    }
 
-public DuckVector field(int index) { return fields[index]; }
+    public DuckVector field(int index) {
+        return fields[index];
+    }
 
     public void setLong(int row, long value) {
         switch (width) {

@@ -13,7 +13,12 @@ import java.util.function.BiConsumer;
  *
  * @param takesMore whether any further arguments of any types may follow
  */
-public record ScalarFunction(String name, List<DuckType> parameters, boolean takesMore, DuckType result, BiConsumer<DuckChunk, DuckVector> body) {
+public record ScalarFunction(
+        String name,
+        List<DuckType> parameters,
+        boolean takesMore,
+        DuckType result,
+        BiConsumer<DuckChunk, DuckVector> body) {
     private static final long INIT = Callbacks.stub(MethodHandles.lookup(), "init", 1);
     private static final long CALL = Callbacks.stub(MethodHandles.lookup(), "call", 3);
 
@@ -26,17 +31,22 @@ public record ScalarFunction(String name, List<DuckType> parameters, boolean tak
         }
     }
 
-    public ScalarFunction(String name, List<DuckType> parameters, DuckType result, BiConsumer<DuckChunk, DuckVector> body) { this(name, parameters, false, result, body); }
+    public ScalarFunction(
+            String name, List<DuckType> parameters, DuckType result, BiConsumer<DuckChunk, DuckVector> body) {
+        this(name, parameters, false, result, body);
+    }
 
-void register(long connection, Connections connections) {
+    void register(long connection, Connections connections) {
         long function = Api.CREATE_SCALAR_FUNCTION.call();
         try (Arena arena = Arena.ofConfined()) {
             Api.SCALAR_FUNCTION_SET_NAME.call(function, arena.allocateFrom(name).address());
             for (DuckType parameter : parameters) {
                 parameter.lendTo(type -> Api.SCALAR_FUNCTION_ADD_PARAMETER.call(function, type));
             }
-            if (takesMore) { DuckType.of(DuckType.Kind.ANY).lendTo(type -> Api.SCALAR_FUNCTION_SET_VARARGS.call(function, type)); }
-result.lendTo(type -> Api.SCALAR_FUNCTION_SET_RETURN_TYPE.call(function, type));
+            if (takesMore) {
+                DuckType.of(DuckType.Kind.ANY).lendTo(type -> Api.SCALAR_FUNCTION_SET_VARARGS.call(function, type));
+            }
+            result.lendTo(type -> Api.SCALAR_FUNCTION_SET_RETURN_TYPE.call(function, type));
             Api.SCALAR_FUNCTION_SET_SPECIAL_HANDLING.call(function);
             Api.SCALAR_FUNCTION_SET_EXTRA_INFO.call(
                     function, Callbacks.hold(new Registered(this, connections)), Callbacks.RELEASE);

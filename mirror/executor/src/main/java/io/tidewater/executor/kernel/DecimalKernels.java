@@ -28,7 +28,7 @@ final class DecimalKernels {
             case ADD -> aligned(left, right, nulls, Math::addExact);
             case SUBTRACT -> aligned(left, right, nulls, Math::subtractExact);
             case DIVIDE -> null;
-case REMAINDER -> aligned(left, right, nulls, (a, b) -> a % b);
+            case REMAINDER -> aligned(left, right, nulls, (a, b) -> a % b);
             case MULTIPLY ->
                 LongValues.decimals(
                         in.size(),
@@ -82,10 +82,19 @@ case REMAINDER -> aligned(left, right, nulls, (a, b) -> a % b);
         byte[] shown = new byte[values.size()];
         int mask = Operands.mask(scales);
         for (int row = 0; row < shown.length; row++) {
-if (nulls == null || !Bits.get(nulls, row)) { shown[row] = checkedShown(scales.values()[row & mask]); } }
-return LongValues.decimals(shown.length, values.values(), nulls, values.scale(), shown); }
+            if (nulls == null || !Bits.get(nulls, row)) {
+                shown[row] = checkedShown(scales.values()[row & mask]);
+            }
+        }
+        return LongValues.decimals(shown.length, values.values(), nulls, values.scale(), shown);
+    }
 
-private static byte checkedShown(long scale) { if (scale < 0 || scale > Byte.MAX_VALUE) { throw new ArithmeticException(); } return (byte) scale; }
+    private static byte checkedShown(long scale) {
+        if (scale < 0 || scale > Byte.MAX_VALUE) {
+            throw new ArithmeticException();
+        }
+        return (byte) scale;
+    }
 
     static LongValues round(LongValues values, long wantedScale, RoundingMode mode) {
         int scale = checkedScale(wantedScale);

@@ -14,14 +14,18 @@ interface Kernel {
     @Nullable
     Vector apply(Operands in);
 
-/** One that tries the other where this declines, or overflows. */
-default Kernel or(Kernel other) {
- return in -> {
-  Vector result;
-  try { result = apply(in); } catch (ArithmeticException _) { result = null; }
-  return result != null ? result : other.apply(in);
- };
-}
+    /** One that tries the other where this declines, or overflows. */
+    default Kernel or(Kernel other) {
+        return in -> {
+            Vector result;
+            try {
+                result = apply(in);
+            } catch (ArithmeticException _) {
+                result = null;
+            }
+            return result != null ? result : other.apply(in);
+        };
+    }
 
     /** One whose result is a truth, which is unknown just where an operand of a strict function is null. */
     interface Test {

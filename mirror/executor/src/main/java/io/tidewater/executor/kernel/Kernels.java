@@ -1,7 +1,5 @@
 package io.tidewater.executor.kernel;
 
-import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
-import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
@@ -9,10 +7,10 @@ import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.PrimitiveBody;
-import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion;
 import io.tidewater.dialect.plan.PrimitiveBody.Casing;
 import io.tidewater.dialect.plan.PrimitiveBody.Concatenation;
 import io.tidewater.dialect.plan.PrimitiveBody.Extreme;
+import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
 import io.tidewater.dialect.plan.PrimitiveBody.OfDouble;
 import io.tidewater.dialect.plan.PrimitiveBody.OfDoubles;
@@ -22,6 +20,8 @@ import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
 import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
 import io.tidewater.dialect.plan.PrimitiveBody.TextPart;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
+import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Timestamps;
@@ -42,9 +42,12 @@ final class Kernels {
         SqlType type = call.type();
         if (call.operation().body() instanceof PrimitiveBody body) {
             Kernel unchecked = of(body, call);
-            Kernel checked = body instanceof Same || body instanceof TextTest || Representation.of(type).isBytes() ? unchecked
- : in -> unchecked.apply(in) instanceof LongValues result ? Conversions.fit(result, type) : null;
-return checked.or(WideKernels.of(body, call));
+            Kernel checked = body instanceof Same
+                            || body instanceof TextTest
+                            || Representation.of(type).isBytes()
+                    ? unchecked
+                    : in -> unchecked.apply(in) instanceof LongValues result ? Conversions.fit(result, type) : null;
+            return checked.or(WideKernels.of(body, call));
         } else if (call.isCallOf(Core.NOT)) {
             return in -> booleans(Loops.map((LongValues) in.get(0), truth -> truth ^ 1), in);
         } else if (call.isCallOf(Core.IN_ARRAY)) {
@@ -86,9 +89,14 @@ return checked.or(WideKernels.of(body, call));
                 isTest
                         ? Kernel.NONE
                         : withUniformRest(in -> TextKernels.measure((ByteValues) in.get(0), given.apply(in.row(0))));
-            case TextTest(var given) -> withUniformRest(in -> booleans(TextKernels.measure((ByteValues) in.get(0), given.apply(in.row(0))).values(), in));
-case TextRewrite(var given) -> withUniformRest(in -> TextKernels.rewrite((ByteValues) in.get(0), given.apply(in.row(0))));
-case TextPart(var given) ->
+            case TextTest(var given) ->
+                withUniformRest(in -> booleans(
+                        TextKernels.measure((ByteValues) in.get(0), given.apply(in.row(0)))
+                                .values(),
+                        in));
+            case TextRewrite(var given) ->
+                withUniformRest(in -> TextKernels.rewrite((ByteValues) in.get(0), given.apply(in.row(0))));
+            case TextPart(var given) ->
                 withUniformRest(in -> TextKernels.parts((ByteValues) in.get(0), given.apply(in.row(0))));
             case Casing casing ->
                 withUniformRest(in -> casing.collation(in.row(0)).casesAsciiPlainly()
@@ -102,7 +110,7 @@ case TextPart(var given) ->
                         ? DecimalKernels.round(values, scale.applyAsLong(in.row(0)), mode.apply(in.row(0)))
                         : null);
             case NumericOperator operator -> in -> DecimalKernels.apply(operator, in);
-case NumericConversion _ -> Kernel.NONE;
+            case NumericConversion _ -> Kernel.NONE;
         };
     }
 

@@ -1,17 +1,17 @@
 package io.tidewater.executor.kernel;
 
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import io.tidewater.dialect.value.Utf8Builder;
-import io.tidewater.table.vector.Bits;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.value.Utf8Builder;
 import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.vector.Bits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of text that work on its bytes, and make no strings. */
@@ -20,10 +20,10 @@ final class TextKernels {
     private static final int BYTES_BETWEEN_STEPS = 1 << 16;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-private static final long ONES = 0x0101010101010101L;
-private static final long TOP_BITS = ONES << 7;
+    private static final long ONES = 0x0101010101010101L;
+    private static final long TOP_BITS = ONES << 7;
 
-private TextKernels() {}
+    private TextKernels() {}
 
     /** The rows that pass a test which fails for no text. Null rows may be among them. */
     static int[] select(ByteValues texts, Utf8Spans.Reader test) {
@@ -62,40 +62,45 @@ private TextKernels() {}
     }
 
     static ByteValues rewrite(ByteValues texts, Utf8Spans.Writer writer) {
- int size = texts.size();
- int[] offsets = new int[size + 1];
- long[] nulls = Bits.allocate(size);
- var out = new Utf8Builder();
- long unnoted = 0;
- for (int row = 0; row < size; row++) {
-  if (texts.isNull(row) || !writer.write(texts.data(), texts.start(row), texts.end(row), out)) { Bits.set(nulls, row); }
-  offsets[row + 1] = out.length();
-  unnoted = noted(unnoted + length(texts, row));
- }
- return new ByteValues(Representation.TEXT, size, out.data(), offsets, size, null, Bits.count(nulls) == 0 ? null : nulls);
-}
+        int size = texts.size();
+        int[] offsets = new int[size + 1];
+        long[] nulls = Bits.allocate(size);
+        var out = new Utf8Builder();
+        long unnoted = 0;
+        for (int row = 0; row < size; row++) {
+            if (texts.isNull(row) || !writer.write(texts.data(), texts.start(row), texts.end(row), out)) {
+                Bits.set(nulls, row);
+            }
+            offsets[row + 1] = out.length();
+            unnoted = noted(unnoted + length(texts, row));
+        }
+        return new ByteValues(
+                Representation.TEXT, size, out.data(), offsets, size, null, Bits.count(nulls) == 0 ? null : nulls);
+    }
 
-/** Returns the bytes that the {@link Work} has still not heard of. */
-private static long noted(long bytes) {
- if (bytes <= BYTES_BETWEEN_STEPS) { return bytes; }
- Work.step(bytes);
- return 0;
-}
+    /** Returns the bytes that the {@link Work} has still not heard of. */
+    private static long noted(long bytes) {
+        if (bytes <= BYTES_BETWEEN_STEPS) {
+            return bytes;
+        }
+        Work.step(bytes);
+        return 0;
+    }
 
-/** Null unless all the text is ASCII. */
+    /** Null unless all the text is ASCII. */
     static @Nullable Vector asciiCase(ByteValues texts, boolean upper) {
         ByteValues copy = parts(texts, (_, from, to) -> Utf8Spans.span(from, to));
         byte[] data = copy.data();
         long fromFirst = ONES * (0x80 - (upper ? 'a' : 'A'));
-long pastLast = ONES * (0x7f - (upper ? 'z' : 'Z'));
-long seen = 0;
-for (int at = 0; at < copy.offsets()[copy.size()]; at += Long.BYTES) {
- long word = (long) WORDS.get(data, at);
- // The top bit of a letter's byte is set in only one of the sums. Shifted, it is the bit of its case.
- WORDS.set(data, at, word ^ ((((word + fromFirst) ^ (word + pastLast)) & TOP_BITS) >>> 2));
- seen |= word;
-}
-return (seen & TOP_BITS) != 0 ? null : copy;
+        long pastLast = ONES * (0x7f - (upper ? 'z' : 'Z'));
+        long seen = 0;
+        for (int at = 0; at < copy.offsets()[copy.size()]; at += Long.BYTES) {
+            long word = (long) WORDS.get(data, at);
+            // The top bit of a letter's byte is set in only one of the sums. Shifted, it is the bit of its case.
+            WORDS.set(data, at, word ^ ((((word + fromFirst) ^ (word + pastLast)) & TOP_BITS) >>> 2));
+            seen |= word;
+        }
+        return (seen & TOP_BITS) != 0 ? null : copy;
     }
 
     /** @param nulls the rows whose result is null. In the others, a null operand counts as empty. */
@@ -130,7 +135,7 @@ return (seen & TOP_BITS) != 0 ? null : copy;
     }
 
     /** With room for a last whole word. */
-private static byte[] allocate(int[] offsets) {
+    private static byte[] allocate(int[] offsets) {
         int length = offsets[offsets.length - 1];
         Work.charge(length);
         return new byte[Math.addExact(length, Long.BYTES)];

@@ -116,10 +116,12 @@ public final class VectorFunction {
 
     private Vector withoutKernel(Operands in) {
         if (fused != null) {
-int count = fused.operands().size();
-return alone(call).apply(in.replacingFirst(count, fused.apply(in.first(count))));
-}
-Repeats repeats = isVolatile ? null : Repeats.byValue(in);
-return repeats == null ? RowByRow.compute(call, in) : repeats.spread(RowByRow.compute(call, repeats.distinct()));
+            int count = fused.operands().size();
+            return alone(call).apply(in.replacingFirst(count, fused.apply(in.first(count))));
+        }
+        Repeats repeats = isVolatile ? null : Repeats.byValue(in);
+        return repeats == null
+                ? RowByRow.compute(call, in)
+                : repeats.spread(RowByRow.compute(call, repeats.distinct()));
     }
 }

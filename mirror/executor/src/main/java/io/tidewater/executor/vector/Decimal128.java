@@ -1,9 +1,10 @@
 package io.tidewater.executor.vector;
 
-import java.math.RoundingMode;
-import java.math.BigInteger;
 import io.tidewater.dialect.value.Numerics;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.stream.IntStream;
+
 /**
  * A register in which a loop computes one finite numeric after another, without allocating. Its digits take up to 127 bits. A step
  * that gives false has met more than that, and leaves no meaningful value. Steps may also change the register that they are given.
@@ -31,7 +32,9 @@ public final class Decimal128 {
     int shown;
 
     private static long[] powersOfTen(int shift) {
-        return IntStream.range(0, MAX_DIGITS).mapToLong(n -> BigInteger.TEN.pow(n).shiftRight(shift).longValue()).toArray();
+        return IntStream.range(0, MAX_DIGITS)
+                .mapToLong(n -> BigInteger.TEN.pow(n).shiftRight(shift).longValue())
+                .toArray();
     }
 
     /** Takes a row of integers or numerics that is not null. */
@@ -127,7 +130,8 @@ public final class Decimal128 {
         }
         int weight = weight();
         int otherWeight = other.weight();
-        int significant = Numerics.significantScale(weight - otherWeight, leadingGroup(weight), other.leadingGroup(otherWeight));
+        int significant =
+                Numerics.significantScale(weight - otherWeight, leadingGroup(weight), other.leadingGroup(otherWeight));
         int wanted = Math.max(significant, Math.max(shown, other.shown));
         long divisor = other.low;
         long rest = divideDigits(divisor);
@@ -170,13 +174,14 @@ public final class Decimal128 {
             fromHalf = (Unscaled.powerOfTen(step) - 2 * rest - 1) >>> 63;
             scale -= step;
         }
-        return dropped == 0 || switch (mode) {
-            case HALF_UP -> addToDigits(0, fromHalf);
-            case FLOOR -> addToDigits(0, negative ? 1 : 0);
-            case CEILING -> addToDigits(0, negative ? 0 : 1);
-            case DOWN -> true;
-            default -> false;
-        };
+        return dropped == 0
+                || switch (mode) {
+                    case HALF_UP -> addToDigits(0, fromHalf);
+                    case FLOOR -> addToDigits(0, negative ? 1 : 0);
+                    case CEILING -> addToDigits(0, negative ? 0 : 1);
+                    case DOWN -> true;
+                    default -> false;
+                };
     }
 
     /** Rounds it to a {@code numeric(p,s)}, and gives it all the decimals that it shows. False if it is too large for one. */
@@ -198,7 +203,9 @@ public final class Decimal128 {
 
     /** Zero has none. */
     int digitCount() {
-        int bits = high == 0 ? Long.SIZE - Long.numberOfLeadingZeros(low) : 2 * Long.SIZE - Long.numberOfLeadingZeros(high);
+        int bits = high == 0
+                ? Long.SIZE - Long.numberOfLeadingZeros(low)
+                : 2 * Long.SIZE - Long.numberOfLeadingZeros(high);
         // 1233 / 4096 is just under the logarithm of two.
         int atLeast = bits * 1233 >> 12;
         return atLeast + (compareDigits(POWER_HIGHS[atLeast], POWER_LOWS[atLeast]) < 0 ? 0 : 1);

@@ -41,16 +41,21 @@ public final class DecimalAppender extends Appender {
     @Override
     public void add(Vector from, int row) {
         if (from.isNull(row)) {
- add(null);
-} else if (!(from instanceof LongValues longs ? tryAdd(longs.values()[row], longs.scale(), longs.shownScale(row)) : tryNarrow(from, row))) {
- widened().add(from, row);
- size++;
-}
-}
+            add(null);
+        } else if (!(from instanceof LongValues longs
+                ? tryAdd(longs.values()[row], longs.scale(), longs.shownScale(row))
+                : tryNarrow(from, row))) {
+            widened().add(from, row);
+            size++;
+        }
+    }
 
-private boolean tryNarrow(Vector from, int row) {
- var value = new Decimal128();
- return value.load(from, row) && value.fitsLong() && value.shown <= Byte.MAX_VALUE && tryAdd(value.signedLow(), value.scale, value.shown);
+    private boolean tryNarrow(Vector from, int row) {
+        var value = new Decimal128();
+        return value.load(from, row)
+                && value.fitsLong()
+                && value.shown <= Byte.MAX_VALUE
+                && tryAdd(value.signedLow(), value.scale, value.shown);
     }
 
     @Override
@@ -118,9 +123,12 @@ private boolean tryNarrow(Vector from, int row) {
         return shownScales;
     }
 
-    private void addWide(@Nullable Object value) {widened().add(value); size++;}
+    private void addWide(@Nullable Object value) {
+        widened().add(value);
+        size++;
+    }
 
-private WideAppender widened() {
+    private WideAppender widened() {
         if (wide == null) {
             Vector soFar = vector();
             wide = new WideAppender(unscaled.length);

@@ -1,13 +1,14 @@
 package io.tidewater.executor.vector;
 
-import io.tidewater.table.vector.BytesVector;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteOrder;
-import io.tidewater.dialect.value.Utf8Spans;
-import java.lang.invoke.MethodHandles;
-import io.tidewater.dialect.value.Utf8Builder;
-import java.lang.invoke.VarHandle;
 import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Utf8Builder;
+import io.tidewater.dialect.value.Utf8Spans;
+import io.tidewater.table.vector.BytesVector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
 /** Reads and writes a {@link Decimal128} as text, eight digits at a time. Writing uses the value up. */
 public final class DecimalText {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -43,37 +44,44 @@ public final class DecimalText {
     }
 
     /**
- * A whole column, if each value has under eight digits before its point, and only zeros beyond eight decimals. Otherwise null.
- * It is {@link #read} without its loops.
- */
-static @Nullable WideDecimals readShort(BytesVector column) {
- byte[] text = column.data();
- long[] digits = new long[column.size()];
- int[] scales = new int[digits.length];
- for (int row = 0; row < digits.length; row++) {
-  if (column.isNull(row)) { continue; }
-  int to = column.end(row);
-  int sign = text[column.start(row)] == '-' ? -1 : 0;
-  int first = column.start(row) - sign;
-  long word = Utf8Spans.word(text, first) ^ ZEROS;
-  int whole = Math.min(leadingDigits(word), to - first);
-  int decimals = first + whole + 1;
-  int shown = Math.max(to - decimals, 0);
-  if (whole % WORD == 0 || shown > Byte.MAX_VALUE) { return null; }
-  int scale = shown > WORD ? beforeZeros(text, to) - decimals : shown;
-  if (scale > WORD) { return null; }
-  long value = valueOf(word, whole) * Unscaled.powerOfTen(scale) + valueOf(Utf8Spans.word(text, decimals) ^ ZEROS, scale);
-  digits[row] = (value ^ sign) - sign;
-  scales[row] = WideDecimals.scales(scale, shown);
- }
- return new WideDecimals(digits.length, null, digits, scales, null, column.nulls());
-}
+     * A whole column, if each value has under eight digits before its point, and only zeros beyond eight decimals. Otherwise null.
+     * It is {@link #read} without its loops.
+     */
+    static @Nullable WideDecimals readShort(BytesVector column) {
+        byte[] text = column.data();
+        long[] digits = new long[column.size()];
+        int[] scales = new int[digits.length];
+        for (int row = 0; row < digits.length; row++) {
+            if (column.isNull(row)) {
+                continue;
+            }
+            int to = column.end(row);
+            int sign = text[column.start(row)] == '-' ? -1 : 0;
+            int first = column.start(row) - sign;
+            long word = Utf8Spans.word(text, first) ^ ZEROS;
+            int whole = Math.min(leadingDigits(word), to - first);
+            int decimals = first + whole + 1;
+            int shown = Math.max(to - decimals, 0);
+            if (whole % WORD == 0 || shown > Byte.MAX_VALUE) {
+                return null;
+            }
+            int scale = shown > WORD ? beforeZeros(text, to) - decimals : shown;
+            if (scale > WORD) {
+                return null;
+            }
+            long value = valueOf(word, whole) * Unscaled.powerOfTen(scale)
+                    + valueOf(Utf8Spans.word(text, decimals) ^ ZEROS, scale);
+            digits[row] = (value ^ sign) - sign;
+            scales[row] = WideDecimals.scales(scale, shown);
+        }
+        return new WideDecimals(digits.length, null, digits, scales, null, column.nulls());
+    }
 
-private static int leadingDigits(long word) {
- return Long.numberOfTrailingZeros(((word + 0x7676767676767676L) | word) & 0x8080808080808080L) / Byte.SIZE;
-}
+    private static int leadingDigits(long word) {
+        return Long.numberOfTrailingZeros(((word + 0x7676767676767676L) | word) & 0x8080808080808080L) / Byte.SIZE;
+    }
 
-private static int beforeZeros(byte[] text, int to) {
+    private static int beforeZeros(byte[] text, int to) {
         int end = to;
         for (int zeros = WORD; zeros == WORD && end >= WORD; end -= zeros) {
             zeros = Long.numberOfLeadingZeros((long) WORDS.get(text, end - WORD) ^ ZEROS) / Byte.SIZE;
@@ -89,7 +97,7 @@ private static int beforeZeros(byte[] text, int to) {
         for (int at = from; ; at += WORD) {
             long word = Utf8Spans.word(text, at) ^ ZEROS;
             int count = Math.min(leadingDigits(word), to - at);
-long value = valueOf(word, count);
+            long value = valueOf(word, count);
             if ((into.high | (into.low >>> Integer.SIZE)) == 0) {
                 into.low = into.low * Unscaled.powerOfTen(count) + value;
             } else if (!into.multiplyDigits(Unscaled.powerOfTen(count)) || !into.addToDigits(0, value)) {
@@ -102,10 +110,10 @@ long value = valueOf(word, count);
     }
 
     /** Of a digit in each of the first bytes. Neighbours are joined three times. */
-private static long valueOf(long bytes, int count) {
-// In two halves, since one shift cannot clear a word.
-int half = (WORD - count) * Byte.SIZE / 2;
-long word = bytes << half << half;
+    private static long valueOf(long bytes, int count) {
+        // In two halves, since one shift cannot clear a word.
+        int half = (WORD - count) * Byte.SIZE / 2;
+        long word = bytes << half << half;
         long pairs = (word * 10 + (word >>> 8)) & 0x00ff00ff00ff00ffL;
         long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000ffff0000ffffL;
         return (fours * 10_000 + (fours >>> 32)) & 0xffffffffL;

@@ -101,23 +101,27 @@ public final class LongValues extends Vector {
             return new LongValues(representation, times, repeated, Bits.allSet(times));
         }
         int shown = shownScale(row);
-if (shown > scale) {
- byte[] allShown = new byte[times];
- Arrays.fill(allShown, (byte) shown);
- Arrays.fill(repeated, values[row]);
- return decimals(times, repeated, null, scale, allShown);
-}
-Arrays.fill(repeated, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
+        if (shown > scale) {
+            byte[] allShown = new byte[times];
+            Arrays.fill(allShown, (byte) shown);
+            Arrays.fill(repeated, values[row]);
+            return decimals(times, repeated, null, scale, allShown);
+        }
+        Arrays.fill(repeated, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
         return new LongValues(representation, times, repeated, null, shown, null);
     }
 
     static long[] gather(long[] values, int[] rows) {
-long[] taken = new long[rows.length];
-for (int i = 0; i < rows.length; i++) { taken[i] = values[rows[i]]; }
-return taken; }
+        long[] taken = new long[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            taken[i] = values[rows[i]];
+        }
+        return taken;
+    }
 
-@Override LongValues take(int[] rows, long @Nullable [] newNulls) {
-long[] taken = gather(values, rows);
+    @Override
+    LongValues take(int[] rows, long @Nullable [] newNulls) {
+        long[] taken = gather(values, rows);
         byte[] shown = null;
         if (shownScales != null) {
             shown = new byte[rows.length];

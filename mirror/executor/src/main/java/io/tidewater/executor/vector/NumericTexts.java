@@ -1,8 +1,10 @@
 package io.tidewater.executor.vector;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tidewater.dialect.value.Utf8Builder;
+
 import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Utf8Builder;
+
 /** The texts of a vector's numerics. */
 public final class NumericTexts {
     private static final int USUAL_BYTES = 16;

@@ -7,8 +7,6 @@ import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteOrder;
 
 /** Reads a scan's columns as vectors. Only numerics of over 18 digits, or of no fixed scale, are copied. No value fails. */
@@ -37,23 +35,29 @@ public final class StoredColumns {
     }
 
     private static Vector numerics(BytesVector column, SqlType type) {
-WideDecimals usual = type.isFixed() ? null : DecimalText.readShort(column);
-if (usual != null) { return usual.narrowed(); }
-int size = column.size();
-var numerics = new WideAppender(size);
-var value = new Decimal128();
-for (int row = 0; row < size; row++) {
- if (column.isNull(row)) {
-  numerics.add(null);
- } else if (type.isFixed()) {
-  int start = column.start(row);
-  numerics.addDigits((long) WORDS.get(column.data(), start), (long) WORDS.get(column.data(), start + Long.BYTES), type.scale(), type.scale());
- } else if (DecimalText.read(column.data(), column.start(row), column.end(row), value)) {
-  numerics.addDecimal(value);
- } else {
-  numerics.add(Numerics.parse(column.text(row)));
- }
-}
-return numerics.narrowest();
-}
+        WideDecimals usual = type.isFixed() ? null : DecimalText.readShort(column);
+        if (usual != null) {
+            return usual.narrowed();
+        }
+        int size = column.size();
+        var numerics = new WideAppender(size);
+        var value = new Decimal128();
+        for (int row = 0; row < size; row++) {
+            if (column.isNull(row)) {
+                numerics.add(null);
+            } else if (type.isFixed()) {
+                int start = column.start(row);
+                numerics.addDigits(
+                        (long) WORDS.get(column.data(), start),
+                        (long) WORDS.get(column.data(), start + Long.BYTES),
+                        type.scale(),
+                        type.scale());
+            } else if (DecimalText.read(column.data(), column.start(row), column.end(row), value)) {
+                numerics.addDecimal(value);
+            } else {
+                numerics.add(Numerics.parse(column.text(row)));
+            }
+        }
+        return numerics.narrowest();
+    }
 }

@@ -1,9 +1,10 @@
 package io.tidewater.executor.vector;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.dialect.value.NumericSums;
-import java.util.Objects;
 import io.tidewater.dialect.value.Numerics;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** What {@link NumericSums#split} gives, for each row of a vector. */
 public final class SumParts {
     private static final int WHOLE = NumericSums.LIMBS / 2 - 1;

@@ -1,11 +1,12 @@
 package io.tidewater.executor.vector;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Collects {@link WideDecimals}. */
 public final class WideAppender extends Appender {
     private long @Nullable [] highs;
@@ -42,7 +43,10 @@ public final class WideAppender extends Appender {
         reserve();
         if (value == null) {
             markNull(size++);
-        } else if (value instanceof BigDecimal exact && exact.scale() >= 0 && exact.scale() <= Decimal128.MAX_SHOWN && exact.precision() <= SqlType.MAX_FIXED_DIGITS) {
+        } else if (value instanceof BigDecimal exact
+                && exact.scale() >= 0
+                && exact.scale() <= Decimal128.MAX_SHOWN
+                && exact.precision() <= SqlType.MAX_FIXED_DIGITS) {
             BigInteger digits = exact.unscaledValue();
             addDigits(digits.shiftRight(Long.SIZE).longValue(), digits.longValue(), exact.scale(), exact.scale());
         } else {
@@ -77,7 +81,13 @@ public final class WideAppender extends Appender {
 
     @Override
     public WideDecimals vector() {
-        return new WideDecimals(size, highs, lows, scales, boxed == null ? null : new BoxedValues(representation, size, boxed, null), nullsFor(size));
+        return new WideDecimals(
+                size,
+                highs,
+                lows,
+                scales,
+                boxed == null ? null : new BoxedValues(representation, size, boxed, null),
+                nullsFor(size));
     }
 
     /** As {@link LongValues} if they fit, which may take a copy. */

@@ -1,13 +1,14 @@
 package io.tidewater.executor.vector;
 
-import java.util.Arrays;
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.dialect.value.ValueOrder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import io.tidewater.dialect.value.ValueOrder;
 import java.math.RoundingMode;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.dialect.value.Footprint;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Numerics that do not all fit a long at one scale. Each has 128 bits and scales of its own, or is boxed if even that will not do. */
 public final class WideDecimals extends Vector {
     static final int ROW_BYTES = 2 * Long.BYTES + Integer.BYTES;
@@ -23,7 +24,13 @@ public final class WideDecimals extends Vector {
     /** Null in all rows but those that are boxed. */
     private final @Nullable BoxedValues boxed;
 
-    WideDecimals(int size, long @Nullable [] highs, long[] lows, int[] scales, @Nullable BoxedValues boxed, long @Nullable [] nulls) {
+    WideDecimals(
+            int size,
+            long @Nullable [] highs,
+            long[] lows,
+            int[] scales,
+            @Nullable BoxedValues boxed,
+            long @Nullable [] nulls) {
         super(Representation.DECIMAL, size, nulls);
         this.highs = highs;
         this.lows = lows;
@@ -102,7 +109,12 @@ public final class WideDecimals extends Vector {
         }
         BigDecimal value = fitsLong(row)
                 ? BigDecimal.valueOf(lows[row], scale(row))
-                : new BigDecimal(new BigInteger(ByteBuffer.allocate(2 * Long.BYTES).putLong(high(row)).putLong(lows[row]).array()), scale(row));
+                : new BigDecimal(
+                        new BigInteger(ByteBuffer.allocate(2 * Long.BYTES)
+                                .putLong(high(row))
+                                .putLong(lows[row])
+                                .array()),
+                        scale(row));
         return value.setScale(shown(row), RoundingMode.UNNECESSARY);
     }
 
@@ -115,14 +127,21 @@ public final class WideDecimals extends Vector {
 
     @Override
     WideDecimals take(int[] rows, long @Nullable [] newNulls) {
-        return new WideDecimals(rows.length, highs == null ? null : LongValues.gather(highs, rows), LongValues.gather(lows, rows),
-                Selections.compose(scales, rows), boxed == null ? null : boxed.take(rows, null), newNulls);
+        return new WideDecimals(
+                rows.length,
+                highs == null ? null : LongValues.gather(highs, rows),
+                LongValues.gather(lows, rows),
+                Selections.compose(scales, rows),
+                boxed == null ? null : boxed.take(rows, null),
+                newNulls);
     }
 
     @Override
     public void hashInto(long[] hashes) {
         for (int row = 0; row < size; row++) {
-            hashes[row] = Hashes.mix(hashes[row], !isNull(row) && fitsLong(row) ? Hashes.ofDecimal(lows[row]) : Hashes.ofBoxed(get(row)));
+            hashes[row] = Hashes.mix(
+                    hashes[row],
+                    !isNull(row) && fitsLong(row) ? Hashes.ofDecimal(lows[row]) : Hashes.ofBoxed(get(row)));
         }
     }
 
@@ -135,7 +154,9 @@ public final class WideDecimals extends Vector {
     static int order(Vector first, int row, Vector second, int otherRow) {
         var left = new Decimal128();
         var right = new Decimal128();
-        return left.load(first, row) && right.load(second, otherRow) ? left.order(right) : ValueOrder.compare(first.get(row), second.get(otherRow));
+        return left.load(first, row) && right.load(second, otherRow)
+                ? left.order(right)
+                : ValueOrder.compare(first.get(row), second.get(otherRow));
     }
 
     @Override

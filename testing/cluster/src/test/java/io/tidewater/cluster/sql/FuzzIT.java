@@ -26,11 +26,16 @@ import org.postgresql.PGConnection;
 class FuzzIT {
     private static final String LOCALE = System.getProperty("fuzz.locale", "C");
     private static final List<Campaign> CAMPAIGNS = System.getProperty("fuzz.kind") == null
- ? List.of(campaign("query", 10_000), campaign("ledger_query", 500)) : List.of(campaign(System.getProperty("fuzz.kind"), 10_000));
+            ? List.of(campaign("query", 10_000), campaign("ledger_query", 500))
+            : List.of(campaign(System.getProperty("fuzz.kind"), 10_000));
 
- private static Campaign campaign(String kind, long queries) {
- return new Campaign(kind, Long.getLong("fuzz.seed", 0), Long.getLong("fuzz.queries", queries), Integer.getInteger("fuzz.threads", 4));
- }
+    private static Campaign campaign(String kind, long queries) {
+        return new Campaign(
+                kind,
+                Long.getLong("fuzz.seed", 0),
+                Long.getLong("fuzz.queries", queries),
+                Integer.getInteger("fuzz.threads", 4));
+    }
 
     @Test
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
@@ -39,13 +44,15 @@ class FuzzIT {
                 knownCasesAgree(both, executor);
             }
             for (Campaign campaign : CAMPAIGNS) {
-Report report = campaign.run(() -> inText(both.source()), () -> inText(both.live()), FuzzIT::askVersion18);
-            report.save(Path.of("target", "differential", "fuzz.txt"));
+                Report report =
+                        campaign.run(() -> inText(both.source()), () -> inText(both.live()), FuzzIT::askVersion18);
+                report.save(Path.of("target", "differential", "fuzz.txt"));
 
-            assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
-            // Single seeds are run to reproduce a finding, and may well be refused.
-            assertThat(report.count(Outcome.EQUAL)).as("%s", report).isGreaterThanOrEqualTo((int)
-                    (campaign.queries() / 100 * 70 * QueryExecutor.values().length));}
+                assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
+                // Single seeds are run to reproduce a finding, and may well be refused.
+                assertThat(report.count(Outcome.EQUAL)).as("%s", report).isGreaterThanOrEqualTo((int)
+                        (campaign.queries() / 100 * 70 * QueryExecutor.values().length));
+            }
         });
     }
 

@@ -25,7 +25,7 @@ public final class Samples {
         Corpus.execute(source, "CREATE TABLE samples (id int PRIMARY KEY, " + columns + ")");
         write(source, 1, IntStream.rangeClosed(1, ROWS));
         Corpus.execute(source, Corpus.resource(Samples.class, "tables.sql"));
-Corpus.execute(source, Corpus.resource(Samples.class, "ledger.sql"));
+        Corpus.execute(source, Corpus.resource(Samples.class, "ledger.sql"));
     }
 
     /** Replaces and deletes rows, so that scans meet masks and pending changes. */
@@ -34,7 +34,7 @@ Corpus.execute(source, Corpus.resource(Samples.class, "ledger.sql"));
         write(source, 2, IntStream.rangeClosed(1, ROWS).filter(id -> id % 3 == 0));
         write(source, 3, IntStream.rangeClosed(1, ROWS).filter(id -> id % 15 == 0));
         Corpus.execute(source, "DELETE FROM samples WHERE id % 29 = 0");
-Corpus.execute(source, "UPDATE postings SET rails = rails * 1.5, prisma = fine WHERE id % 211 = 0");
+        Corpus.execute(source, "UPDATE postings SET rails = rails * 1.5, prisma = fine WHERE id % 211 = 0");
         Corpus.execute(source, Corpus.resource(Samples.class, "changes.sql"));
     }
 
