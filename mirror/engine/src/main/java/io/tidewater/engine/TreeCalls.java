@@ -89,23 +89,17 @@ final class TreeCalls {
         run(arguments, 0, arguments.rows(), results);
     }
 
-    /** Strings are copied to the heap, so rows with long ones go a few at a time. */
+    /** Strings are copied to the heap, so rows with long arguments or results go a few at a time. */
     private void run(DuckChunk arguments, int from, int to, DuckVector results) {
-        long bytes = 0;
-        for (int leaf = 0; leaf < leaves.size(); leaf++) {
-            bytes += arguments
-                    .column(leaf + 1)
-                    .stringBytes(from, leaves.get(leaf).isKnownEarly() ? from + 1 : to);
-        }
-        if (bytes <= JavaCalls.LARGE_BYTES) {
-            write(evaluate(arguments, from, to), results, from);
-        } else if (to - from == 1) {
-            JavaCalls.runLarge(bytes, () -> write(evaluate(arguments, from, to), results, from));
-        } else {
-            run(arguments, from, (from + to) / 2, results);
-            run(arguments, (from + to) / 2, to, results);
-        }
-        Work.backTo(0);
+        long bytes = IntStream.range(0, leaves.size()).mapToLong(leaf -> arguments.column(leaf + 1).stringBytes(from, leaves.get(leaf).isKnownEarly() ? from + 1 : to)).sum();
+        if (to - from > 1) {
+ Work.ifAffordable(() -> bytes > JavaCalls.LARGE_BYTES ? null : evaluate(arguments, from, to)).ifPresentOrElse(values -> write(values, results, from), () -> {
+  run(arguments, from, (from + to) / 2, results);
+  run(arguments, (from + to) / 2, to, results); });
+} else if (bytes > JavaCalls.LARGE_BYTES) {
+ JavaCalls.runLarge(bytes, () -> write(evaluate(arguments, from, to), results, from));
+} else { write(evaluate(arguments, from, to), results, from); }
+Work.backTo(0);
     }
 
     /** Rows that repeat are computed once. */

@@ -96,7 +96,7 @@ final class PatternFunctions {
         table.scalar("regexp_replace(text, text, text)").as("regexp_replace($1, $2, $3, '')");
         table.scalar("regexp_replace(text, text, text, text) text")
                 .javaOfAll(new TextRewrite(
-                        a -> Utf8Spans.byString(Regex.of(a.text(1), a.text(3)).replacing(a.text(2))::apply)));
+                        a -> Utf8Spans.byString(Regex.of(a.text(1), a.text(3)).replacing(a.text(2)))));
         table.scalar("regexp_split_to_array(text, text, text) text[]")
                 .java((String s, String regex, String flags) ->
                         single(regex, flags).split(s));

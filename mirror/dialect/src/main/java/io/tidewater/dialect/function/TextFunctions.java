@@ -48,7 +48,7 @@ final class TextFunctions {
         table.scalar("replace(text, text, text) text")
                 .javaOfAll(new TextRewrite(a -> Utf8Spans.replacing(a.bytes(1), a.bytes(2))));
         table.scalar("translate(text, text, text) text")
-                .javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Texts.translating(a.text(1), a.text(2))::apply)));
+                .javaOfAll(new TextRewrite(a -> Utf8Spans.byString(Texts.translating(a.text(1), a.text(2)))));
         table.scalar("lpad(text, int4)").as("lpad($1, $2, ' ')");
         table.scalar("rpad(text, int4)").as("rpad($1, $2, ' ')");
         table.scalar("lpad(text, int4, text) text")

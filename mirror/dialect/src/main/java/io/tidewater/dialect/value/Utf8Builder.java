@@ -44,7 +44,8 @@ public final class Utf8Builder {
         if (more > data.length - length) {
             int capacity = Math.max(Math.addExact(length, more), 2 * data.length);
             Work.charge(capacity);
-            data = Arrays.copyOf(data, capacity);
+            Work.release(data.length);
+data = Arrays.copyOf(data, capacity);
         }
     }
 

@@ -39,7 +39,7 @@ public final class Utf8Spans {
     }
 
     /** For a function that needs a string. What it charges ends with it. */
-    public static Writer byString(Function<String, @Nullable String> function) {
+    public static Writer byString(Function<String, ? extends @Nullable String> function) {
         return (data, from, to, out) -> {
             long held = Work.heldBytes();
             String result = function.apply(new String(data, from, to - from, UTF_8));

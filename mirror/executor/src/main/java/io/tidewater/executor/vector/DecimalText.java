@@ -62,15 +62,14 @@ public final class DecimalText {
             int whole = Math.min(leadingDigits(word), to - first);
             int decimals = first + whole + 1;
             int shown = Math.max(to - decimals, 0);
-            if (whole % WORD == 0 || shown > Byte.MAX_VALUE) {
+            if (whole % WORD == 0 || shown > Byte.MAX_VALUE || (shown > 0 && text[decimals - 1] != '.')) {
                 return null;
             }
             int scale = shown > WORD ? beforeZeros(text, to) - decimals : shown;
-            if (scale > WORD) {
-                return null;
-            }
+            long fraction = Utf8Spans.word(text, decimals) ^ ZEROS;
+if (leadingDigits(fraction) < scale) { return null; }
             long value = valueOf(word, whole) * Unscaled.powerOfTen(scale)
-                    + valueOf(Utf8Spans.word(text, decimals) ^ ZEROS, scale);
+                    + valueOf(fraction, scale);
             digits[row] = (value ^ sign) - sign;
             scales[row] = WideDecimals.scales(scale, shown);
         }
