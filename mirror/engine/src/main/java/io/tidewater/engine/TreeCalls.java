@@ -91,15 +91,23 @@ final class TreeCalls {
 
     /** Strings are copied to the heap, so rows with long arguments or results go a few at a time. */
     private void run(DuckChunk arguments, int from, int to, DuckVector results) {
-        long bytes = IntStream.range(0, leaves.size()).mapToLong(leaf -> arguments.column(leaf + 1).stringBytes(from, leaves.get(leaf).isKnownEarly() ? from + 1 : to)).sum();
+        long bytes = IntStream.range(0, leaves.size())
+                .mapToLong(leaf -> arguments
+                        .column(leaf + 1)
+                        .stringBytes(from, leaves.get(leaf).isKnownEarly() ? from + 1 : to))
+                .sum();
         if (to - from > 1) {
- Work.ifAffordable(() -> bytes > JavaCalls.LARGE_BYTES ? null : evaluate(arguments, from, to)).ifPresentOrElse(values -> write(values, results, from), () -> {
-  run(arguments, from, (from + to) / 2, results);
-  run(arguments, (from + to) / 2, to, results); });
-} else if (bytes > JavaCalls.LARGE_BYTES) {
- JavaCalls.runLarge(bytes, () -> write(evaluate(arguments, from, to), results, from));
-} else { write(evaluate(arguments, from, to), results, from); }
-Work.backTo(0);
+            Work.ifAffordable(() -> bytes > JavaCalls.LARGE_BYTES ? null : evaluate(arguments, from, to))
+                    .ifPresentOrElse(values -> write(values, results, from), () -> {
+                        run(arguments, from, (from + to) / 2, results);
+                        run(arguments, (from + to) / 2, to, results);
+                    });
+        } else if (bytes > JavaCalls.LARGE_BYTES) {
+            JavaCalls.runLarge(bytes, () -> write(evaluate(arguments, from, to), results, from));
+        } else {
+            write(evaluate(arguments, from, to), results, from);
+        }
+        Work.backTo(0);
     }
 
     /** Rows that repeat are computed once. */

@@ -65,6 +65,8 @@ final class CallBenchmark {
             SELECT k, sum(round(price / qty, 2)) FROM t GROUP BY k
             SELECT k, sum(rails::numeric(12, 1)) FROM t GROUP BY k
             SELECT k, max(rails::float8) FROM t GROUP BY k
+            SELECT k, sum((price::float8 / 7)::numeric) FROM t GROUP BY k
+            SELECT price, sum(rails) FROM t GROUP BY 1 ORDER BY 2 LIMIT 5
             SELECT k, max(rails) FROM t GROUP BY k
             SELECT count(*) FROM t WHERE rails > 500
             SELECT count(*) FROM t WHERE prisma > 500
@@ -73,6 +75,7 @@ final class CallBenchmark {
             SELECT doc -> 'geo' ->> 'city', count(*) FROM t GROUP BY 1
             SELECT doc #>> '{geo,city}', count(*) FROM t GROUP BY 1
             SELECT sum((doc ->> 'amount')::numeric) FROM t
+            SELECT sum((doc -> 'amount')::numeric) FROM t
             SELECT sum((doc ->> 'id')::int) FROM t
             SELECT count(*) FROM t WHERE doc ? 'plan'
             SELECT count(*) FROM t WHERE doc @> '{"plan": "p1"}'
@@ -85,6 +88,7 @@ final class CallBenchmark {
             SELECT max(length(replace(url, 'www.', ''))) FROM t
             SELECT max(length(upper(url))) FROM t
             SELECT max(length(lower(url))) FROM t
+            SELECT max(length(initcap(url))) FROM t
             SELECT max(length(lpad(url, 50))) FROM t
             SELECT upper(city), count(*) FROM t GROUP BY 1""";
 

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Orders and cases text as one of the source's collations does. It throws 0A000 wherever that has not been shown. */
 public final class Collation {
@@ -35,6 +37,8 @@ public final class Collation {
     public static final Collation BUILT_IN = of(new SourceCollation(
             0, "pg_catalog", "default", new Recipe(Recipe.Provider.LIBC, "C", "C.UTF-8", "", true), "", Map.of()));
 
+    private static final String PRINTABLE_ASCII =
+            IntStream.rangeClosed(' ', '~').mapToObj(Character::toString).collect(Collectors.joining());
     private static final String ASCII_LETTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
     private final SourceCollation source;
@@ -135,6 +139,12 @@ public final class Collation {
     public boolean casesAsciiPlainly() {
         return (needsNoEvidence(Aspect.CASE) || trusted(Aspect.CASE).covers(ASCII_LETTERS))
                 && letters.lower("I").equals("i");
+    }
+
+    /** Whether a word of printable ASCII is just a run of letters and digits. */
+    public boolean capitalizesAsciiPlainly() {
+        return covers(Set.of(Aspect.INITCAP), PRINTABLE_ASCII)
+                && letters.initcap("i_i'i.i1I").equals("I_I'I.I1i");
     }
 
     /** The lower and the upper case of a character in a regular expression that ignores case. */

@@ -12,10 +12,12 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.NumericSums;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes the aggregates that DuckDB lacks, or computes otherwise than PostgreSQL, as expressions over those that it has. */
 final class ComposedAggregates {
@@ -62,17 +64,34 @@ final class ComposedAggregates {
                 site.at(0)));
         SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
         List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
-                .mapToObj(i -> site.cast(site.aggregate(AggregateFunction.SUM, wide, parts.get(i)), SqlType.TEXT))
+                .<Expr>mapToObj(i -> site.aggregate(AggregateFunction.SUM, wide, parts.get(i)))
                 .toList();
-        return site.call(
-                "#sum_of_limbs",
-                Core.array(SqlType.TEXT, limbs),
-                site.aggregate(AggregateFunction.MAX, SqlType.INT8, parts.get(NumericSums.LIMBS)),
-                Call.of(
-                        Core.COALESCE,
-                        SqlType.INT8,
-                        site.aggregate(AggregateFunction.BIT_OR, SqlType.INT8, parts.get(NumericSums.LIMBS + 1)),
-                        new Expr.Constant(0L, SqlType.INT8)));
+        Expr scale = site.aggregate(AggregateFunction.MAX, SqlType.INT8, parts.get(NumericSums.LIMBS));
+        Expr specials = site.aggregate(AggregateFunction.BIT_OR, SqlType.INT8, parts.get(NumericSums.LIMBS + 1));
+        // Most groups have only the limbs on both sides of the point, and those are joined on vectors.
+        List<Expr> usual = limbs.subList(NumericSums.LIMBS / 2 - 1, NumericSums.LIMBS / 2 + 1);
+        return Core.when(
+                Core.and(Stream.concat(limbs.stream().filter(limb -> !usual.contains(limb)), Stream.of(specials))
+                        .map(Core::isNull)
+                        .toList()),
+                site.inline(
+                        "\"#rescale\"(\"#add\"($1, \"#multiply\"($2, 1e-" + NumericSums.LIMB_DIGITS + ")), $3::int4)",
+                        orZero(usual.getFirst(), BigDecimal.ZERO),
+                        orZero(usual.getLast(), BigDecimal.ZERO),
+                        scale),
+                site.call(
+                        "#sum_of_limbs",
+                        Core.array(
+                                SqlType.TEXT,
+                                limbs.stream()
+                                        .map(limb -> site.cast(limb, SqlType.TEXT))
+                                        .toList()),
+                        scale,
+                        orZero(specials, 0L)));
+    }
+
+    private static Expr orZero(Expr total, Number zero) {
+        return Call.of(Core.COALESCE, total.type(), total, new Expr.Constant(zero, total.type()));
     }
 
     private static Expr sumOfIntervals(Site site) {

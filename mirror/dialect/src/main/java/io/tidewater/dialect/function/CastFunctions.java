@@ -6,9 +6,10 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion.Form;
 import io.tidewater.dialect.plan.PrimitiveBody.OfLong;
 import io.tidewater.dialect.plan.PrimitiveBody.Same;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
-import io.tidewater.dialect.value.JsonValue;
+import io.tidewater.dialect.value.JsonSpans;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The building blocks of {@link Casts} and {@link TextForms}. */
 final class CastFunctions {
-    static final int FLOAT4_DIGITS = 6;
-    static final int FLOAT8_DIGITS = 15;
 
     private CastFunctions() {}
 
@@ -39,9 +38,9 @@ final class CastFunctions {
         table.scalar("#float4(float8) float4")
                 .ofDouble(number -> ArithmeticFunctions.checked((float) number, number == 0, number, number));
         table.scalar("#float_to_numeric(float4) numeric")
-                .java((Double number) -> Numerics.ofFloat(number, FLOAT4_DIGITS));
+                .javaOfAll(Form.FROM_FLOAT.by(a -> Numerics.ofFloat((Double) a.value(0), Numerics.FLOAT4_DIGITS)));
         table.scalar("#float_to_numeric(float8) numeric")
-                .java((Double number) -> Numerics.ofFloat(number, FLOAT8_DIGITS));
+                .javaOfAll(Form.FROM_FLOAT.by(a -> Numerics.ofFloat((Double) a.value(0), Numerics.FLOAT8_DIGITS)));
         table.scalar("#rint(float8) float8").ofDouble(Math::rint);
         table.scalar("#numeric_to_int8(numeric) int8").javaOfAll(Form.FINITE.by(a -> Numerics.finite(a.number(0))));
         table.scalar("#decimal_to_float8(numeric) float8")
@@ -64,9 +63,7 @@ final class CastFunctions {
         table.scalar("#unless_json_null(jsonb) jsonb")
                 .fast("nullif($0, 'null')")
                 .java((String json) -> json.equals("null") ? null : json);
-        table.scalar("#json_scalar(jsonb, text) text")
-                .java((String json, String type) ->
-                        JsonValue.parse(json).require(type).json());
+        table.scalar("#json_scalar(jsonb, text) text").javaOfAll(new TextRewrite(a -> JsonSpans.requiring(a.text(1))));
     }
 
     private static void text(FunctionTable table) {

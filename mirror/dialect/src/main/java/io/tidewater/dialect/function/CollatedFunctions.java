@@ -8,10 +8,12 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.PrimitiveBody.Casing;
+import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.dialect.value.Regex;
 import io.tidewater.dialect.value.Texts;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.ArrayList;
@@ -42,8 +44,11 @@ public final class CollatedFunctions {
                 .java((String json, String collation) -> JsonValue.parse(json).orderKey(text -> key(text, collation)));
         table.scalar("#lower(text, text) text").javaOfAll(new Casing(false));
         table.scalar("#upper(text, text) text").javaOfAll(new Casing(true));
-        table.scalar("#initcap(text, text) text")
-                .java((String text, String collation) -> find(collation).initcap(text));
+        table.scalar("#initcap(text, text) text").javaOfAll(new TextRewrite(a -> {
+            Collation collation = find(a.text(1));
+            Utf8Spans.Writer ofAny = Utf8Spans.byString(collation::initcap);
+            return collation.capitalizesAsciiPlainly() ? Utf8Spans.casing(true, false, ofAny) : ofAny;
+        }));
         table.scalar("#engine_lower(text) text")
                 .fast("lower($0)")
                 .java((String text) -> Collation.BUILT_IN.lower(text));

@@ -97,9 +97,9 @@ final class NumericFunctions {
                 .java((String text, String pattern) -> NumberFormat.read(text, pattern));
         table.scalar("to_char(T, text)").over("int4 int8").as("to_char($1::numeric, $2)");
         table.scalar("to_char(float8, text) text")
-                .java((Double a, String pattern) -> NumberFormat.format(a, CastFunctions.FLOAT8_DIGITS, pattern));
+                .java((Double a, String pattern) -> NumberFormat.format(a, Numerics.FLOAT8_DIGITS, pattern));
         table.scalar("to_char(float4, text) text")
-                .java((Double a, String pattern) -> NumberFormat.format(a, CastFunctions.FLOAT4_DIGITS, pattern));
+                .java((Double a, String pattern) -> NumberFormat.format(a, Numerics.FLOAT4_DIGITS, pattern));
         buildingBlocks(table);
     }
 

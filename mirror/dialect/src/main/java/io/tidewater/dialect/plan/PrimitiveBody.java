@@ -185,6 +185,8 @@ public sealed interface PrimitiveBody extends Operation.Body {
             FITTED,
             /** {@link Numerics#bound}, by the other arguments. */
             BOUND,
+            /** {@link Numerics#ofFloat}. */
+            FROM_FLOAT,
             /** What a text spells, in the type of the call. */
             FROM_TEXT;
 

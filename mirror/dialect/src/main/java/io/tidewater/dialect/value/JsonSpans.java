@@ -125,6 +125,17 @@ public final class JsonSpans {
         };
     }
 
+    /** {@link JsonValue#require}, of a jsonb. */
+    public static Writer requiring(String type) {
+        return (data, from, to, out) -> {
+            if (!JsonValue.typeBeginningWith(data[from]).equals(type)) {
+                var _ = value(data, from, to).require(type);
+            }
+            out.append(data, from, to);
+            return true;
+        };
+    }
+
     /** jsonb's {@code ?}: whether the key is one of an object's, or a string in an array, or the string itself. */
     public static Reader hasKey(String key) {
         Reader member = member(key, true);

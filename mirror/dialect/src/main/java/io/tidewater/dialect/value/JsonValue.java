@@ -49,7 +49,11 @@ public record JsonValue(String json) {
 
     /** As {@code json_typeof} names it. */
     public String type() {
-        return switch (json.charAt(0)) {
+        return typeBeginningWith(json.charAt(0));
+    }
+
+    static String typeBeginningWith(int first) {
+        return switch (first) {
             case '{' -> "object";
             case '[' -> "array";
             case '"' -> "string";

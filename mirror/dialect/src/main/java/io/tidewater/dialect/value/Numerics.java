@@ -14,6 +14,11 @@ public final class Numerics {
     /** The significant digits that an inexact result has at least. */
     static final int MIN_DIGITS = 16;
 
+    /** Those that a cast keeps of a real. */
+    public static final int FLOAT4_DIGITS = 6;
+
+    public static final int FLOAT8_DIGITS = 15;
+
     static final int MAX_RESULT_SCALE = 1000;
     private static final int MAX_INTEGER_DIGITS = 131_072;
     private static final int MAX_SCALE = 16_383;

@@ -45,7 +45,7 @@ public final class Utf8Builder {
             int capacity = Math.max(Math.addExact(length, more), 2 * data.length);
             Work.charge(capacity);
             Work.release(data.length);
-data = Arrays.copyOf(data, capacity);
+            data = Arrays.copyOf(data, capacity);
         }
     }
 

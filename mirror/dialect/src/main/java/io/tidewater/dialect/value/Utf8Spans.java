@@ -2,6 +2,7 @@ package io.tidewater.dialect.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -209,6 +210,28 @@ public final class Utf8Spans {
                 }
             }
             out.append(data, from, onLeft ? end : from);
+            return true;
+        };
+    }
+
+    /**
+     * Gives the first letter of each word one case, and the others one.
+     *
+     * @param otherwise for a text that is not all printable ASCII
+     */
+    public static Writer casing(boolean firstUpper, boolean othersUpper, Writer otherwise) {
+        return (data, from, to, out) -> {
+            for (int at = from; at < to; at++) {
+                if (data[at] < ' ' || data[at] > '~') {
+                    return otherwise.write(data, from, to, out);
+                }
+            }
+            boolean upper = firstUpper;
+            for (int at = from; at < to; at++) {
+                char lower = Ascii.toLowerCase((char) data[at]);
+                out.append(upper ? Ascii.toUpperCase(lower) : lower);
+                upper = Character.isLetterOrDigit(lower) ? othersUpper : firstUpper;
+            }
             return true;
         };
     }

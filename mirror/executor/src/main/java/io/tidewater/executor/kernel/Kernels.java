@@ -99,9 +99,8 @@ final class Kernels {
             case TextPart(var given) ->
                 withUniformRest(in -> TextKernels.parts((ByteValues) in.get(0), given.apply(in.row(0))));
             case Casing casing ->
-                withUniformRest(in -> casing.collation(in.row(0)).casesAsciiPlainly()
-                        ? TextKernels.asciiCase((ByteValues) in.get(0), casing.upper())
-                        : null);
+                withUniformRest(
+                        in -> TextKernels.inCase((ByteValues) in.get(0), casing.collation(in.row(0)), casing.upper()));
             case Concatenation _ ->
                 in -> TextKernels.concatenate(in, call.operation().has(Trait.LENIENT) ? null : in.nulls());
             case Extreme(int sign) -> in -> OrderKernels.extreme(in, sign);

@@ -1,6 +1,7 @@
 package io.tidewater.executor.kernel;
 
 import io.tidewater.base.Work;
+import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.value.Utf8Builder;
 import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.executor.vector.ByteValues;
@@ -85,6 +86,19 @@ final class TextKernels {
         }
         Work.step(bytes);
         return 0;
+    }
+
+    static @Nullable Vector inCase(ByteValues texts, Collation collation, boolean upper) {
+        if (!collation.casesAsciiPlainly()) {
+            return null;
+        }
+        Vector ascii = asciiCase(texts, upper);
+        return ascii != null
+                ? ascii
+                : rewrite(
+                        texts,
+                        Utf8Spans.casing(
+                                upper, upper, Utf8Spans.byString(upper ? collation::upper : collation::lower)));
     }
 
     /** Null unless all the text is ASCII. */

@@ -10,6 +10,7 @@ import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
 import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Numerics;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.Decimal128;
 import io.tidewater.executor.vector.DecimalText;
@@ -96,6 +97,10 @@ final class WideKernels {
                         in,
                         (row, value) ->
                                 value.load(values, row) && value.round(scale, mode) && value.fit(precision, scale));
+            }
+            case FROM_FLOAT -> {
+                int digits = call.argument(0).type().is(Kind.FLOAT4) ? Numerics.FLOAT4_DIGITS : Numerics.FLOAT8_DIGITS;
+                yield results(call, in, (row, value) -> value.loadFloat(((LongValues) values).getDouble(row), digits));
             }
             case FROM_TEXT -> {
                 var texts = (ByteValues) values;

@@ -14,6 +14,10 @@ public final class Decimal128 {
 
     private static final int STEP = LongValues.MAX_SCALE;
     private static final int MAX_DIGITS = 39;
+
+    /** The greatest power of ten that a double holds exactly. */
+    private static final int MAX_EXACT_POWER = 22;
+
     private static final long[] POWER_HIGHS = powersOfTen(Long.SIZE);
     private static final long[] POWER_LOWS = powersOfTen(0);
 
@@ -49,6 +53,35 @@ public final class Decimal128 {
             return true;
         }
         return ((WideDecimals) values).copyTo(this, row);
+    }
+
+    /** Takes a float, rounded to so many digits. It must have no more before its point. */
+    public boolean loadFloat(double value, int digits) {
+        double size = Math.abs(value);
+        double least = (double) Unscaled.powerOfTen(digits - 1);
+        int decimals = 0;
+        double unit = 1;
+        while (decimals < MAX_EXACT_POWER && size * unit < least) {
+            decimals++;
+            unit *= 10;
+        }
+        double product = size * unit;
+        if (size != 0 && !(product >= least && product < 10 * least)) {
+            return false;
+        }
+        // The product's own rounding can decide only where it has made a half.
+        double lost = Math.fma(size, unit, -product);
+        long rounded = (long)
+                (product - Math.floor(product) == 0.5 && lost != 0
+                        ? product + Math.copySign(0.5, lost)
+                        : Math.rint(product));
+        while (decimals > 0 && rounded % 10 == 0) {
+            decimals--;
+            rounded /= 10;
+        }
+        set(0, rounded, decimals, decimals);
+        negative = value < 0;
+        return true;
     }
 
     /** From digits in two's complement. */

@@ -67,9 +67,10 @@ public final class DecimalText {
             }
             int scale = shown > WORD ? beforeZeros(text, to) - decimals : shown;
             long fraction = Utf8Spans.word(text, decimals) ^ ZEROS;
-if (leadingDigits(fraction) < scale) { return null; }
-            long value = valueOf(word, whole) * Unscaled.powerOfTen(scale)
-                    + valueOf(fraction, scale);
+            if (leadingDigits(fraction) < scale) {
+                return null;
+            }
+            long value = valueOf(word, whole) * Unscaled.powerOfTen(scale) + valueOf(fraction, scale);
             digits[row] = (value ^ sign) - sign;
             scales[row] = WideDecimals.scales(scale, shown);
         }

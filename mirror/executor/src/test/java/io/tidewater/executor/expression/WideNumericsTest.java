@@ -53,6 +53,8 @@ class WideNumericsTest {
                 "A::text",
                 "(A * B)::text",
                 "A::float8",
+                "A::float8::numeric",
+                "(A % 1e9 + 1)::float4::numeric",
                 "A < B",
                 "A = B",
                 "(A % 1e9)::numeric(12, 2)",
