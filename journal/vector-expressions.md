@@ -10,7 +10,7 @@ The roofline of a step that reads one or two longs and writes one into a new arr
 
 - **A scan's arrays are the vectors.** Floats stay bits, booleans stay longs and dates stay days. Converting dates to microseconds at the scan would fail for a date after the year 294246,
   in a row that a policy may hide.
-- **A numeric is an unscaled long at its vector's scale,** with a byte for each row's shown scale if those differ. So a column of plain `numeric` is as fast as a `numeric(12,2)`. One value that does not fit boxes its vector.
+- **A numeric is an unscaled long at its vector's scale,** with a byte for each row's shown scale if those differ. So a column of plain `numeric` is as fast as a `numeric(12,2)`. One value that does not fit gives its vector [128 bits](numerics-and-text.md).
 - **A vector of one row stands for all rows.** Constants, parameters and a `CASE` that takes one branch cost nothing for each row, and no loop is written twice.
 - **Branches narrow the rows,** and gather the columns that they read. Computing every branch and masking errors would spare the gather. But a column may be a subquery that fails, and row security depends on order.
 - **A loop may decline.** On an overflow, an infinity or any error the boxed body runs for that batch, so errors have one source. Bodies on integers, floats, times and text are stated once, on primitives (`PrimitiveBody`).
@@ -53,7 +53,6 @@ A short `IN` of integers fell from 14 ns to 3.9 when its loop lost the early exi
 
 ## What is left
 
-- A numeric quotient that is not rounded has 16 to 20 decimals and is boxed: 185 ns. Vectors of 128 bits would mend that, and every aggregate would have to learn them.
 - Grouping or sorting by a plain `numeric` still makes a text key for each value. Comparisons do not.
 - The narrow decimals and the ASCII path of `lower` moved to `duckdb/Detours`. Three other forms that are made for DuckDB are still in the plan: the guards in `COALESCE`, `ExactQuotients`, and the second `CASE` that
   gives a numeric's scale. A repeated part is computed twice. Shapes and aggregates take the last two apart, so they cannot simply move.

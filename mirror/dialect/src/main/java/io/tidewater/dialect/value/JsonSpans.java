@@ -26,7 +26,8 @@ public final class JsonSpans {
             if (data[at] != '{') {
                 return NONE;
             }
-            while (data[at] != '}' && data[at = afterBlanks(data, at + 1)] == '"') {
+            at = afterBlanks(data, at + 1);
+            while (data[at] == '"') {
                 int plainEnd = Utf8Spans.findEither('"', '\\', data, at + 1, to);
                 boolean plain = data[plainEnd] == '"';
                 int afterKey = plain ? plainEnd + 1 : afterString(data, at, to);
@@ -40,7 +41,7 @@ public final class JsonSpans {
                         break;
                     }
                 }
-                at = afterBlanks(data, end);
+                at = nextAfter(data, end);
             }
             return found;
         };
@@ -197,7 +198,11 @@ public final class JsonSpans {
 
     /** Or the closing bracket. */
     private static int nextElement(byte[] data, int start, int to) {
-        int at = afterBlanks(data, afterValue(data, start, to));
+        return nextAfter(data, afterValue(data, start, to));
+    }
+
+    private static int nextAfter(byte[] data, int endOfValue) {
+        int at = afterBlanks(data, endOfValue);
         return data[at] == ',' ? afterBlanks(data, at + 1) : at;
     }
 

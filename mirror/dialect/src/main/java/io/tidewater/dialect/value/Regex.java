@@ -285,7 +285,8 @@ public final class Regex {
         }
 
         boolean findsAny() {
-            return (quick != null && ascii != null) ? quick.isFoundIn(ascii)
+            return (quick != null && ascii != null)
+                    ? quick.isFoundIn(ascii)
                     : guarded(() -> matcher().find());
         }
 

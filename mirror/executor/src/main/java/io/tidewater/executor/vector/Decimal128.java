@@ -240,7 +240,7 @@ public final class Decimal128 {
                 ? Long.SIZE - Long.numberOfLeadingZeros(low)
                 : 2 * Long.SIZE - Long.numberOfLeadingZeros(high);
         // 1233 / 4096 is just under the logarithm of two.
-        int atLeast = bits * 1233 >> 12;
+        int atLeast = (bits * 1233) >> 12;
         return atLeast + (compareDigits(POWER_HIGHS[atLeast], POWER_LOWS[atLeast]) < 0 ? 0 : 1);
     }
 
