@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnerTimes {
     private static final double QUANTILE = 0.95;
     private static final double STEP = 0.2;
+    private static final long LEAST_NANOS = Duration.ofMillis(5).toNanos();
     private static final long AVOIDED_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Of the last eight tenants. */
@@ -19,7 +20,8 @@ final class OwnerTimes {
 
     /** @param wasLate whether the run was due for a hedge */
     synchronized void note(TenantHash tenant, long nanos, boolean wasLate, long now) {
-        quantileNanos = (long) (quantileNanos * (1 + STEP * (nanos > quantileNanos ? QUANTILE : QUANTILE - 1)));
+        double factor = 1 + STEP * (nanos > quantileNanos ? QUANTILE : QUANTILE - 1);
+        quantileNanos = Math.max(LEAST_NANOS, (long) (quantileNanos * factor));
         // All panels of a cold tenant's page are late together.
         if (tenant.bits() != lastTenant) {
             lastTenant = tenant.bits();

@@ -30,7 +30,7 @@ public final class Owners {
     private final QueryPeer self;
     private final QueryPeers peers;
     private final Environment environment;
-    private final TenantCosts costs;
+    private final TenantCosts costs = new TenantCosts();
     private final Map<String, OwnerTimes> times = new ConcurrentHashMap<>();
     private volatile long usualNanos;
     private volatile long refreshedNanos;
@@ -40,7 +40,6 @@ public final class Owners {
         this.self = self;
         this.peers = peers;
         this.environment = environment;
-        costs = new TenantCosts(environment.nanoTime());
         refreshedNanos = environment.nanoTime() - REFRESH_NANOS;
     }
 

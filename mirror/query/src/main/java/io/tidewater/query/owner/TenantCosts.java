@@ -1,10 +1,11 @@
 package io.tidewater.query.owner;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** What tenants' runs have lately cost their owners. It only guides, so tenants may share a place and updates may be lost. */
+/** What the costlier tenants' runs have lately taken at their owners. It only guides, so updates may be lost. */
 final class TenantCosts {
-    private static final int PLACES = 1 << 17;
+    private static final int PLACES = 1 << 14;
 
     /** A tenant is busy once its runs from this node take more than one part in so many of a core. */
     private static final int BUSY_SHARE = 50;
@@ -12,33 +13,38 @@ final class TenantCosts {
     private static final long LONGEST_BUSY_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final long[] largest = new long[PLACES];
-    /** When its work so far would be done at that share, counted from {@link #origin}. */
-    private final long[] paidOff = new long[PLACES];
+    /** @param paidOff when its work so far would be done at that share */
+    private record Cost(TenantHash tenant, long largest, long paidOff) {}
 
-    private final long origin;
+    private final @Nullable Cost[] places = new Cost[PLACES];
 
-    TenantCosts(long now) {
-        origin = now;
-    }
-
+    /** Of two tenants with one place, the costlier keeps it while it recurs. */
     void note(TenantHash tenant, long workNanos, long now) {
-        int place = placeOf(tenant);
-        largest[place] = Math.max(workNanos, largest[place] - largest[place] / 32);
-        paidOff[place] = now - origin + Math.min(debt(place, now) + BUSY_SHARE * workNanos, LONGEST_BUSY_NANOS);
+        Cost holder = places[placeOf(tenant)];
+        long faded = holder == null ? 0 : holder.largest - holder.largest / 32;
+        places[placeOf(tenant)] = holder == null || holder.tenant.equals(tenant) || workNanos > faded
+                ? new Cost(tenant, Math.max(workNanos, faded), now + Math.min(debt(tenant, now) + BUSY_SHARE * workNanos, LONGEST_BUSY_NANOS))
+                : new Cost(holder.tenant, faded, holder.paidOff);
     }
 
     /** About the most that one of its last few dozen runs took. */
     long largestNanos(TenantHash tenant) {
-        return largest[placeOf(tenant)];
+        Cost cost = costOf(tenant);
+        return cost == null ? 0 : cost.largest;
     }
 
     boolean isBusy(TenantHash tenant, long now) {
-        return debt(placeOf(tenant), now) > BURST_NANOS;
+        return debt(tenant, now) > BURST_NANOS;
     }
 
-    private long debt(int place, long now) {
-        return Math.max(0, paidOff[place] - (now - origin));
+    private long debt(TenantHash tenant, long now) {
+        Cost cost = costOf(tenant);
+        return cost == null ? 0 : Math.max(0, cost.paidOff - now);
+    }
+
+    private @Nullable Cost costOf(TenantHash tenant) {
+        Cost holder = places[placeOf(tenant)];
+        return holder != null && holder.tenant.equals(tenant) ? holder : null;
     }
 
     private static int placeOf(TenantHash tenant) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import java.util.Optional;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
@@ -52,7 +53,15 @@ final class OwnerNodes implements AutoCloseable {
 
     /** @param divides the setting {@code query.divide_tenants} */
     Node start(String divides) {
-        var node = new Node("query-" + (all.size() + 1), divides);
+        return start(divides, Optional.empty());
+    }
+
+    Node startOn(QueryPeers network) {
+        return start("always", Optional.of(network));
+    }
+
+    private Node start(String divides, Optional<QueryPeers> network) {
+        var node = new Node("query-" + (all.size() + 1), divides, network);
         var _ = node.backend.asOwner().announce(!divides.equals("never"));
         all.add(node);
         return node;
@@ -81,7 +90,7 @@ final class OwnerNodes implements AutoCloseable {
         private final MaintainedQueries shapes;
         private final PgServer server;
 
-        private Node(String name, String divides) {
+        private Node(String name, String divides, Optional<QueryPeers> network) {
             this.name = name;
             var self = new NodeSpec(name, Role.QUERY, "127.0.0.1", 0, dir.resolve(name));
             // A worker would open the configured store, which by default is Amazon's.
@@ -93,7 +102,7 @@ final class OwnerNodes implements AutoCloseable {
             metrics = context.metrics();
             engine = new QueryEngine(EngineLimits.of(context), metrics);
             shapes = new MaintainedQueries(mirror, store, Environment.SYSTEM, Policy.of(context));
-            backend = new QueryBackend(context, mirror, engine, shapes, users, this, () -> ClusterStatus.of(List.of()));
+            backend = new QueryBackend(context, mirror, engine, shapes, users, network.orElse(this), () -> ClusterStatus.of(List.of()));
             server = PgServer.start(
                     ServerOptions.on(self.host(), 0).withThreads(QueryBackend.sessionThreads()), backend);
         }

@@ -1,0 +1,168 @@
+package io.tidewater.query.owner;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Metrics;
+import io.tidewater.base.peer.QueryPeer;
+import io.tidewater.base.peer.QueryPeer.Health;
+import io.tidewater.base.peer.Standing;
+import io.tidewater.engine.HeldRows;
+import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.SeededEnvironment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Who is asked for a tenant's run, among eight nodes, on a clock that only waiting moves. */
+class OwnersTest {
+    private static final List<TenantHash> TENANTS = LongStream.range(0, 40_000)
+            .mapToObj(id -> TenantHash.of(new Value.OfLong(id)))
+            .toList();
+
+    private record Due(long nanos, CompletableFuture<byte[]> call, OwnerReply reply) {}
+
+    private final SeededEnvironment clock = new SeededEnvironment(1);
+    private final List<ScriptedPeer> nodes =
+            IntStream.rangeClosed(1, 8).mapToObj(ScriptedPeer::new).toList();
+    private final List<ScriptedPeer> others = nodes.subList(1, 8);
+    private final ScriptedPeer last = nodes.getLast();
+    private final Owners owners = new Owners(nodes.getFirst(), ScriptedPeer.asPeers(others), clock);
+    private final OwnerCalls calls = new OwnerCalls(owners, clock, new Metrics(clock));
+    private final List<TenantHash> ofLast = ownedBy(last);
+    private final List<Due> due = new ArrayList<>();
+
+    @Test
+    void nodesHaveEvenSharesAndTheLossOfOneMovesOnlyItsOwnToTheirSecondOwners() {
+        List<QueryPeer> before = TENANTS.stream().map(owners::first).toList();
+        List<QueryPeer> heirs =
+                TENANTS.stream().map(tenant -> owners.second(tenant, last)).toList();
+        assertThat(before.stream()
+                        .collect(groupingBy(QueryPeer::name, counting()))
+                        .values())
+                .hasSize(8)
+                .allMatch(count -> Math.abs(count - 5000) < 250);
+
+        last.standing = Standing.ABSENT;
+
+        for (int i = 0; i < TENANTS.size(); i++) {
+            assertThat(owners.first(TENANTS.get(i)))
+                    .isNotEqualTo(last)
+                    .isEqualTo((before.get(i).equals(last) ? heirs : before).get(i));
+        }
+        assertThat(ofLast.stream()
+                        .collect(groupingBy(owners::first, counting()))
+                        .values())
+                .hasSize(7)
+                .allMatch(count -> count > 600);
+    }
+
+    @Test
+    void aNodeGetsItsTenantsInStepWithItsShare() {
+        last.standing = new Standing(true, Standing.WHOLE_SHARE / 4, 0);
+        List<TenantHash> quarter = ownedBy(last);
+        assertThat(quarter)
+                .hasSizeBetween(1100, 1400)
+                .isEqualTo(ofLast.stream().filter(tenant -> tenant.step() < 256).toList());
+    }
+
+    @Test
+    void aSlowOwnerIsPassedOverUnlessMostAreSlow() {
+        last.health = Health.SLOW;
+        assertThat(ownedBy(last)).isEmpty();
+        others.forEach(node -> node.health = Health.SLOW);
+        assertThat(ownedBy(last)).isEqualTo(ofLast);
+        others.forEach(node -> node.health = Health.SILENT);
+        assertThat(ownedBy(nodes.getFirst())).isEqualTo(TENANTS);
+    }
+
+    @Test
+    void anOwnerWithAQueueLosesItsBusyTenantsFirstAndNoneIfThisNodeHasOneToo() {
+        owners.noteWork(ofLast.getFirst(), Duration.ofMillis(100).toNanos());
+        last.standing = new Standing(true, Standing.WHOLE_SHARE, 20);
+        assertThat(ownedBy(last)).isEqualTo(ofLast.subList(1, ofLast.size()));
+        last.standing = new Standing(true, Standing.WHOLE_SHARE, 200);
+        assertThat(ownedBy(last)).isEmpty();
+        nodes.getFirst().standing = last.standing;
+        assertThat(ownedBy(last)).isEqualTo(ofLast);
+    }
+
+    @Test
+    void aLateRunIsHedgedAndAnOwnerThatStaysLateIsAvoidedForAWhile() {
+        learnThatRunsAreQuick();
+        answersAfter(last, 400, 1);
+        for (TenantHash tenant : ofLast.subList(0, 5)) {
+            assertThat(owners.first(tenant)).isEqualTo(last);
+            assertThat(millisToRun(tenant)).isLessThan(100);
+            assertThat(last.calls.getLast()).isCancelled();
+        }
+        assertThat(ownedBy(last)).isEmpty();
+        clock.sleep(Duration.ofSeconds(1));
+        assertThat(ownedBy(last)).isEqualTo(ofLast);
+    }
+
+    @Test
+    void whenEveryOwnerBecomesLateFewRunsAreHedged() {
+        learnThatRunsAreQuick();
+        nodes.forEach(node -> answersAfter(node, 400, 1));
+        int before = callsMade();
+        TENANTS.subList(0, 1000).forEach(this::millisToRun);
+        assertThat(callsMade() - before).isBetween(1001, 1064);
+    }
+
+    @Test
+    void aLargeTenantIsNotLoadedTwiceUnlessItsOwnerFallsSilent() {
+        learnThatRunsAreQuick();
+        TenantHash large = ofLast.getFirst();
+        answersAfter(last, 0, 200);
+        var _ = millisToRun(large);
+        answersAfter(last, 5000, 5000);
+        int before = callsMade();
+        assertThat(millisToRun(large)).isGreaterThanOrEqualTo(5000);
+        assertThat(callsMade()).isEqualTo(before + 1);
+
+        last.onCall = _ -> last.health = Health.SILENT;
+        assertThat(millisToRun(large)).isLessThan(50);
+    }
+
+    private void learnThatRunsAreQuick() {
+        nodes.forEach(node -> answersAfter(node, 0, 0));
+        TENANTS.subList(0, 5000).forEach(this::millisToRun);
+        clock.sleep(Duration.ofSeconds(1));
+    }
+
+    private void answersAfter(ScriptedPeer node, long millis, long workMillis) {
+        var reply = new OwnerReply.Rows(new HeldRows(List.of(), List.of(), 0), workMillis * 1_000_000, true);
+        node.onCall = call -> {
+            due.add(new Due(clock.nanoTime() + millis * 1_000_000, call, reply));
+            deliver();
+        };
+    }
+
+    private void deliver() {
+        due.stream().filter(it -> it.nanos <= clock.nanoTime()).forEach(it -> it.call.complete(it.reply.encode()));
+        due.removeIf(it -> it.call.isDone());
+    }
+
+    private long millisToRun(TenantHash tenant) {
+        long start = clock.nanoTime();
+        assertThat(calls.ask(owners.first(tenant), tenant, (_, _) -> new byte[0], this::deliver))
+                .isInstanceOf(OwnerReply.Rows.class);
+        return (clock.nanoTime() - start) / 1_000_000;
+    }
+
+    private int callsMade() {
+        return nodes.stream().mapToInt(node -> node.calls.size()).sum();
+    }
+
+    private List<TenantHash> ownedBy(QueryPeer node) {
+        return TENANTS.stream()
+                .filter(tenant -> owners.first(tenant).equals(node))
+                .toList();
+    }
+}
