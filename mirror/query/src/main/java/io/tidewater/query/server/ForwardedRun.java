@@ -29,7 +29,7 @@ record ForwardedRun(
         Tenant account,
         boolean amongSmallOnes,
         Map<String, String> settings,
-        RunInputs inputs) {
+        RunInputs inputs, String written) {
     byte[] encode() {
         var out = new ByteOutput(256);
         out.writeSized(plan.asBytes());
@@ -46,6 +46,7 @@ record ForwardedRun(
         out.writeBoolean(amongSmallOnes);
         write(out, settings);
         inputs.writeTo(out);
+out.writeString(written);
         return out.toByteArray();
     }
 
@@ -60,7 +61,7 @@ record ForwardedRun(
                 new Tenant(in.readString(), readMap(in)),
                 in.readBoolean(),
                 readMap(in),
-                RunInputs.readFrom(in));
+                RunInputs.readFrom(in), in.readString());
     }
 
     private static void write(ByteOutput out, Map<String, String> values) {
