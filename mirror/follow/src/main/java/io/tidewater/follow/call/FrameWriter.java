@@ -16,24 +16,12 @@ final class FrameWriter implements AutoCloseable {
     private final Thread thread;
     private volatile boolean closed;
 
-    private final DataOutputStream direct;
-
     FrameWriter(DataOutputStream out, String peer) {
-        direct = out;
         thread = Thread.ofPlatform().name("write-to-" + peer).daemon().start(() -> drain(out));
     }
 
     void send(Frame frame) {
-        if (Boolean.getBoolean("trial.direct")) {
-            try {
-                synchronized (direct) {
-                    frame.write(direct);
-                    direct.flush();
-                }
-            } catch (IOException e) {
-                closed = true;
-            }
-        } else if (!closed) {
+        if (!closed) {
             queue.add(frame);
             LockSupport.unpark(thread);
         }
@@ -50,9 +38,7 @@ final class FrameWriter implements AutoCloseable {
         try {
             while (!closed) {
                 for (Frame frame; (frame = queue.poll()) != null; ) {
-                    synchronized (direct) {
-frame.write(out);
-}
+                    frame.write(out);
                 }
                 out.flush();
                 while (queue.isEmpty() && !closed) {

@@ -29,7 +29,7 @@ record ForwardedRun(
         Tenant account,
         boolean amongSmallOnes,
         Map<String, String> settings,
-        RunInputs inputs, String written) {
+        RunInputs inputs) {
     byte[] encode() {
         var out = new ByteOutput(256);
         out.writeSized(plan.asBytes());
@@ -46,7 +46,6 @@ record ForwardedRun(
         out.writeBoolean(amongSmallOnes);
         write(out, settings);
         inputs.writeTo(out);
-out.writeString(written);
         return out.toByteArray();
     }
 
@@ -61,7 +60,7 @@ out.writeString(written);
                 new Tenant(in.readString(), readMap(in)),
                 in.readBoolean(),
                 readMap(in),
-                RunInputs.readFrom(in), in.readString());
+                RunInputs.readFrom(in));
     }
 
     private static void write(ByteOutput out, Map<String, String> values) {

@@ -158,7 +158,7 @@ final class Forwarder {
                         query.running().tenant(),
                         query.running().isAmongSmallOnes(),
                         changedRouteSettings(query.scope()),
-                        inputs, Boolean.getBoolean("trial.text") ? run.written() : "")
+                        inputs)
                 .encode();
     }
 

@@ -69,11 +69,6 @@ final class PeerPlans {
             this.characters = characters;
         }
 
-        Translated read(String written, QueryPlan like) {
-            var context = java.util.Objects.requireNonNull(last).request();
-            return translations.translate(like.namespace(), new io.tidewater.dialect.Translator.Request(written, context.parameterOids(), context.conventions(), context.catalog()));
-        }
-
         Database database() {
             return definition.database().equals("applied") ? Database.APPLIED : Database.LIVE;
         }

@@ -114,7 +114,7 @@ final class PeerRuns {
             return Declined.UNAVAILABLE;
         }
         return snapshot.flatMap(at ->
-                        defined.at(at).map(plan -> run.written().isEmpty() ? plan : defined.read(run.written(), plan).plan()).map(plan -> compute(plan, new Scope(run, defined.database(), at), caller)))
+                        defined.at(at).map(plan -> compute(plan, new Scope(run, defined.database(), at), caller)))
                 .orElse(Declined.UNABLE);
     }
 

@@ -236,7 +236,7 @@ final class QueryRunner implements AutoCloseable {
                             : shared.forwarder().noting(execution),
                     running);
             T result = action.apply(new SessionRun(
-                    bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove(), query.query()));
+                    bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove()));
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });

@@ -16,7 +16,7 @@ record SessionRun(
         Translated translated,
         Meaning meaning,
         String database,
-        boolean mayMove, String written) {
+        boolean mayMove) {
     String definition() {
         return Json.text(PlanDefinition.of(translated, meaning, database));
     }

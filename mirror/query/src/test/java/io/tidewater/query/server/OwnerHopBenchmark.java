@@ -58,11 +58,8 @@ final class OwnerHopBenchmark {
         }
         Eventually.until("the nodes are linked", () -> started.getFirst().count("owner_answers") > 0);
         int own = ownTenant(started.getFirst());
-        for (int round = 0; round < 28; round++) {
-            tenant = round % 4 == 0 ? own : 1;
-System.setProperty("trial.direct", "" + (round % 4 == 2));
-System.setProperty("trial.text", "" + (round % 4 == 3));
-System.out.print(List.of("local ", "owner ", "direct ", "text ").get(round % 4));
+        for (int round = 0; round < 16; round++) {
+            tenant = round % 2 == 0 ? 1 : own;
             measure(started.getFirst(), answered);
         }
         System.exit(0);
@@ -82,11 +79,11 @@ System.out.print(List.of("local ", "owner ", "direct ", "text ").get(round % 4))
         Map<String, Long> before = cpuNanos();
         long forwarded = asker.count("owner_answers");
         answered.reset();
-        Thread.sleep(3000);
+        Thread.sleep(4000);
         long queries = answered.sum();
         Map<String, Long> micros = cpuNanos();
         micros.replaceAll((kind, nanos) -> (nanos - before.getOrDefault(kind, 0L)) / 1000 / queries);
-        System.out.printf("%d a second, %d%% forwarded, µs each: %s%n", queries / 3, 100 * (asker.count("owner_answers") - forwarded) / queries, micros);
+        System.out.printf("%d a second, %d%% forwarded, µs each: %s%n", queries / 4, 100 * (asker.count("owner_answers") - forwarded) / queries, micros);
     }
 
     private static Map<String, Long> cpuNanos() {
