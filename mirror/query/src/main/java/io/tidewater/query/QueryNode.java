@@ -95,6 +95,7 @@ public final class QueryNode implements Node {
                 backend);
         backend.activity().answerPeers(peerPort);
         CancelRelay.receive(peerPort, server);
+        backend.ownTenants().start(() -> mirror.report().serving());
         warmUp = new WarmUp(
                 context,
                 backend,
@@ -146,6 +147,7 @@ public final class QueryNode implements Node {
 
     @Override
     public void close() {
+        backend.ownTenants().close();
         userWatch.shutdownNow();
         warmUp.close();
         server.close();

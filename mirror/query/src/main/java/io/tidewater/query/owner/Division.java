@@ -22,12 +22,14 @@ public final class Division {
     private final Supplier<Optional<Snapshot>> latest;
     private final Environment environment;
     private final long mostUndividedBytes;
+    private final ColumnDemand demand;
     private final AtomicLong refreshedNanos;
     private volatile Optional<TenantColumns> columns = Optional.empty();
 
     public Division(NodeContext context, Supplier<Optional<Snapshot>> latest) {
         this.latest = latest;
         environment = context.environment();
+        demand = new ColumnDemand(environment.nanoTime());
         refreshedNanos = new AtomicLong(environment.nanoTime() - REFRESH_NANOS);
         mostUndividedBytes = switch (context.get(Settings.QUERY_DIVIDE_TENANTS)) {
             case "always" -> -1;
@@ -42,7 +44,18 @@ public final class Division {
 
     /** Empty if the run is for no one tenant, or tenants are not divided. */
     public Optional<TenantHash> tenantOf(List<ScanRequest> requests) {
-        return columns().flatMap(known -> known.tenantOf(requests));
+        return columns().flatMap(known -> known.tenantOf(requests)).map(TenantColumns.Named::tenant);
+    }
+
+    /** For a run that this node computes from its tenant's rows. */
+    public void noteComputed(List<ScanRequest> requests) {
+        if (environment.random().nextInt(ColumnDemand.RUNS_PER_SAMPLE) == 0) {
+            columns().flatMap(known -> known.tenantOf(requests)).ifPresent(named -> demand.note(named.column()));
+        }
+    }
+
+    Optional<TenantColumns.ColumnId> busiestColumn() {
+        return demand.busiest(environment.nanoTime());
     }
 
     /** Empty unless tenants are divided. */

@@ -27,6 +27,8 @@ final class TenantColumns {
 
     record ColumnId(int table, int column) {}
 
+    record Named(ColumnId column, TenantHash tenant) {}
+
     /** Why a column is taken to name tenants, from the weakest reason. */
     private enum Evidence {
         NONE,
@@ -93,21 +95,23 @@ final class TenantColumns {
     }
 
     /** A run for a few tenants goes by one of them. */
-    Optional<TenantHash> tenantOf(List<ScanRequest> requests) {
+    Optional<Named> tenantOf(List<ScanRequest> requests) {
         List<Search> searches = searchesOf(requests);
         Evidence best = Evidence.NONE;
         long least = 0;
+        ColumnId column = null;
         for (Search search : searches) {
             Evidence found = evidenceOf(search, searches);
             if (found != Evidence.NONE && found.compareTo(best) >= 0) {
                 least = found == best ? least : Long.MAX_VALUE;
                 best = found;
+                column = search.column;
                 for (Value value : search.values) {
                     least = Math.min(least, TenantHash.of(value).bits());
                 }
             }
         }
-        return best == Evidence.NONE ? Optional.empty() : Optional.of(new TenantHash(least));
+        return column == null ? Optional.empty() : Optional.of(new Named(column, new TenantHash(least)));
     }
 
     private Evidence evidenceOf(Search search, List<Search> all) {

@@ -23,7 +23,10 @@ final class TenantCosts {
         Cost holder = places[placeOf(tenant)];
         long faded = holder == null ? 0 : holder.largest - holder.largest / 32;
         places[placeOf(tenant)] = holder == null || holder.tenant.equals(tenant) || workNanos > faded
-                ? new Cost(tenant, Math.max(workNanos, faded), now + Math.min(debt(tenant, now) + BUSY_SHARE * workNanos, LONGEST_BUSY_NANOS))
+                ? new Cost(
+                        tenant,
+                        Math.max(workNanos, faded),
+                        now + Math.min(debt(tenant, now) + BUSY_SHARE * workNanos, LONGEST_BUSY_NANOS))
                 : new Cost(holder.tenant, faded, holder.paidOff);
     }
 

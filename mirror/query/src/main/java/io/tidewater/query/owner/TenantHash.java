@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Value;
+import java.util.List;
 
 /** A tenant's place among the nodes. It goes by the value alone, so it is the same for all of the tenant's tables. */
 public record TenantHash(long bits) {
@@ -29,6 +30,12 @@ public record TenantHash(long bits) {
     /** The nodes with the highest claims own it. So a node that comes or goes moves no tenant between two others. */
     long claimOf(String node) {
         return Words.mix(bits ^ Words.mix(node.hashCode()));
+    }
+
+    /** How many of the rivals have a higher claim. */
+    int rankOf(String node, List<String> rivals) {
+        long own = claimOf(node);
+        return (int) rivals.stream().filter(rival -> claimOf(rival) > own).count();
     }
 
     /** A node takes its tenants over by rising step, and has this one once its {@link Standing#share} is greater. */

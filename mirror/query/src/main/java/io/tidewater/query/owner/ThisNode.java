@@ -6,6 +6,7 @@ import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /** This node as an owner. It does its peers' runs on threads of their own, and in the same way its own that race a peer's. */
 public final class ThisNode implements QueryPeer, AutoCloseable {
@@ -48,6 +50,13 @@ public final class ThisNode implements QueryPeer, AutoCloseable {
         standing =
                 new Standing(serving, standing.share(), Math.min(now, Math.ceilDiv(7 * standing.waiting() + now, 8)));
         return standing;
+    }
+
+    /** Its name, and those of the peers that say that they serve, however they answer just now. */
+    List<String> withServing(QueryPeers peers) {
+        Stream<QueryPeer> others =
+                peers.connected().stream().filter(peer -> peer.standing().serving());
+        return Stream.concat(Stream.of(this), others).map(QueryPeer::name).toList();
     }
 
     synchronized void takeShare(int share) {

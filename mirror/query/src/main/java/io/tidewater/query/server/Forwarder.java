@@ -93,7 +93,15 @@ final class Forwarder {
 
     /** Empty if this node is to compute it. */
     Optional<Answer> answer(SessionRun run) {
-        return destinationOf(run.query()).filter(to -> pays(to, run.query())).flatMap(to -> ask(to, run));
+        BoundQuery query = run.query();
+        Destination to = destinationOf(query).orElse(null);
+        if (to == null || maintained.hasAnswer(query)) {
+            return Optional.empty();
+        } else if (to.owner.equals(self)) {
+            division.noteComputed(query.requests());
+            return Optional.empty();
+        }
+        return fitsMessages(to, query) ? ask(to, run) : Optional.empty();
     }
 
     /** For EXPLAIN. It follows from the run's own values, and so tells nothing of hidden rows. */
@@ -110,11 +118,9 @@ final class Forwarder {
         return division.tenantOf(query.requests()).map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
     }
 
-    private boolean pays(Destination to, BoundQuery query) {
-        return !to.owner.equals(self)
-                && query.plan().sql().length() + to.inputs.characters() <= MOST_CHARACTERS
-                && (largeResults.estimatedSize() == 0 || largeResults.getIfPresent(RunKind.of(query)) == null)
-                && !maintained.hasAnswer(query);
+    private boolean fitsMessages(Destination to, BoundQuery query) {
+        return query.plan().sql().length() + to.inputs.characters() <= MOST_CHARACTERS
+                && (largeResults.estimatedSize() == 0 || largeResults.getIfPresent(RunKind.of(query)) == null);
     }
 
     private Optional<Answer> ask(Destination to, SessionRun run) {

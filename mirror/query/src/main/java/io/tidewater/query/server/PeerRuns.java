@@ -21,6 +21,7 @@ import io.tidewater.follow.Mirror;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.query.owner.Division;
 import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.system.SystemRows;
@@ -56,12 +57,14 @@ final class PeerRuns {
     private final Mirror mirror;
     private final Router router;
     private final PeerPlans plans;
+    private final Division division;
     private final Environment environment;
     private final Counter runs;
     /** Nothing changes these, so threads can share them. */
     private final LoadingCache<Map<String, String>, SessionSettings> settings;
 
-    PeerRuns(NodeContext context, Mirror mirror, Router router, PeerPlans plans) {
+    PeerRuns(NodeContext context, Mirror mirror, Router router, PeerPlans plans, Division division) {
+        this.division = division;
         this.mirror = mirror;
         this.router = router;
         this.plans = plans;
@@ -130,7 +133,9 @@ final class PeerRuns {
     private OwnerReply compute(QueryPlan plan, Scope scope, Cancellation caller) {
         var running = new RunningQuery(scope.run.account(), scope.run.amongSmallOnes(), caller);
         long before = running.workNanos();
-        try (Answer answer = router.answer(new BoundQuery(plan, scope, scope.run.inputs(), running))) {
+        var query = new BoundQuery(plan, scope, scope.run.inputs(), running);
+        division.noteComputed(query.requests());
+        try (Answer answer = router.answer(query)) {
             List<Batch> batches = new ArrayList<>();
             long bytes = 0;
             for (Batch batch; (batch = answer.next()) != null; ) {

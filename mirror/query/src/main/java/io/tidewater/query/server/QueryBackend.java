@@ -24,6 +24,7 @@ import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.query.activity.Activity;
 import io.tidewater.query.owner.Division;
+import io.tidewater.query.owner.OwnTenants;
 import io.tidewater.query.owner.ThisNode;
 import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
@@ -40,6 +41,7 @@ public final class QueryBackend implements Backend {
     private final Shared shared;
     private final SpreadScans spread;
     private final ThisNode asOwner;
+    private final OwnTenants ownTenants;
 
     public QueryBackend(
             NodeContext context,
@@ -54,9 +56,10 @@ public final class QueryBackend implements Backend {
         spread = SpreadScans.of(context, mirror::splitRunner);
         var router = new Router(context, engine, maintained, spread);
         var translations = new Translations(context.metrics());
-        var runs = new PeerRuns(context, mirror, router, new PeerPlans(translations, users.access()));
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
+        var runs = new PeerRuns(context, mirror, router, new PeerPlans(translations, users.access()), division);
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
+        ownTenants = new OwnTenants(context, asOwner, peers, division, () -> mirror.latest(Database.LIVE));
         shared = new Shared(
                 context,
                 mirror,
@@ -124,6 +127,10 @@ public final class QueryBackend implements Backend {
                         Router.settings(shared.context()))
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    public OwnTenants ownTenants() {
+        return ownTenants;
     }
 
     public ThisNode asOwner() {

@@ -66,14 +66,15 @@ final class OwnerHopBenchmark {
     }
 
     private static int ownTenant(OwnerNodes.Node node) throws SQLException {
- try (Connection session = node.connect("live")) {
- int own = 0;
- while (TestServer.rows(session, "EXPLAIN " + QUERY.formatted(own, 0)).stream().noneMatch(line -> line.endsWith("this node"))) {
- own++;
- }
- return own;
- }
- }
+        try (Connection session = node.connect("live")) {
+            int own = 0;
+            while (TestServer.rows(session, "EXPLAIN " + QUERY.formatted(own, 0)).stream()
+                    .noneMatch(line -> line.endsWith("this node"))) {
+                own++;
+            }
+            return own;
+        }
+    }
 
     private static void measure(OwnerNodes.Node asker, LongAdder answered) throws InterruptedException {
         Map<String, Long> before = cpuNanos();
@@ -83,7 +84,9 @@ final class OwnerHopBenchmark {
         long queries = answered.sum();
         Map<String, Long> micros = cpuNanos();
         micros.replaceAll((kind, nanos) -> (nanos - before.getOrDefault(kind, 0L)) / 1000 / queries);
-        System.out.printf("%d a second, %d%% forwarded, µs each: %s%n", queries / 4, 100 * (asker.count("owner_answers") - forwarded) / queries, micros);
+        System.out.printf(
+                "%d a second, %d%% forwarded, µs each: %s%n",
+                queries / 4, 100 * (asker.count("owner_answers") - forwarded) / queries, micros);
     }
 
     private static Map<String, Long> cpuNanos() {

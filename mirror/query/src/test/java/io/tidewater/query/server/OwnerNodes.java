@@ -1,6 +1,5 @@
 package io.tidewater.query.server;
 
-import java.util.Optional;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
@@ -31,6 +30,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -69,7 +69,9 @@ final class OwnerNodes implements AutoCloseable {
 
     @Override
     public void close() {
-        all.forEach(Node::close);
+        List<Node> started = List.copyOf(all);
+        all.clear();
+        started.forEach(Node::close);
     }
 
     final class Node implements QueryPeer, QueryPeers {
@@ -102,7 +104,8 @@ final class OwnerNodes implements AutoCloseable {
             metrics = context.metrics();
             engine = new QueryEngine(EngineLimits.of(context), metrics);
             shapes = new MaintainedQueries(mirror, store, Environment.SYSTEM, Policy.of(context));
-            backend = new QueryBackend(context, mirror, engine, shapes, users, network.orElse(this), () -> ClusterStatus.of(List.of()));
+            backend = new QueryBackend(
+                    context, mirror, engine, shapes, users, network.orElse(this), () -> ClusterStatus.of(List.of()));
             server = PgServer.start(
                     ServerOptions.on(self.host(), 0).withThreads(QueryBackend.sessionThreads()), backend);
         }
@@ -181,6 +184,7 @@ final class OwnerNodes implements AutoCloseable {
         }
 
         private void close() {
+            backend.ownTenants().close();
             server.close();
             backend.asOwner().close();
             shapes.close();

@@ -4,10 +4,13 @@ import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.peer.IncomingCall;
 import io.tidewater.base.peer.QueryPeer.Health;
+import io.tidewater.base.peer.Standing;
+import io.tidewater.follow.Database;
 import io.tidewater.follow.TenantHistory;
 import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.query.server.OwnerNodes.Node;
@@ -21,6 +24,7 @@ import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.User;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.Slow;
@@ -292,6 +296,45 @@ class TenantOwnersTest {
             }
         }
         assertThat(owner.count("runs_for_peers")).isEqualTo(2);
+    }
+
+    @Test
+    void aNodeThatStartsGetsItsTenantsOnceItHoldsThemAndOneThatStopsHandsThemOver() throws SQLException {
+        try (Connection session = asker.connect("live")) {
+            Set<Value> inUse = new HashSet<>();
+            for (int tenant = 0; tenant < 20; tenant++) {
+                rows(session, ordersOf(tenant));
+                inUse.add(new Value.OfLong(tenant));
+            }
+            assertThat(heldBy(asker)).isNotEmpty().isEqualTo(Sets.difference(inUse, heldBy(owner)));
+
+            var listed = new CompletableFuture<Void>();
+            owner.beforeAnswer = _ -> listed.join();
+            Node added = nodes.start("always");
+            added.backend.ownTenants().start(() -> true);
+            assertThat(added.standing().share()).isZero();
+            listed.complete(null);
+            Eventually.until("it has its whole share", () -> added.standing().equals(Standing.WHOLE));
+            Set<Value> takenOver = heldBy(added);
+
+            owner.backend.ownTenants().close();
+            Eventually.until(
+                    "the others hold all",
+                    () -> Sets.union(heldBy(asker), heldBy(added)).equals(inUse));
+
+            assertThat(takenOver).isNotEmpty();
+            try (Connection there = added.connect("live")) {
+                for (int tenant = 0; tenant < 20; tenant++) {
+                    assertThat(takenOver.contains(new Value.OfLong(tenant)))
+                            .isEqualTo(ownerOf(there, ordersOf(tenant)).equals(Optional.of("query-3")));
+                }
+            }
+        }
+    }
+
+    private static Set<Value> heldBy(Node node) {
+        return Set.copyOf(
+                node.mirror.latest(Database.LIVE).orElseThrow().tenants(1, 2).held());
     }
 
     /** Completes with the first call. */

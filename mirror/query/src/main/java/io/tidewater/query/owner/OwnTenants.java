@@ -1,0 +1,87 @@
+package io.tidewater.query.owner;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.base.peer.Standing;
+import io.tidewater.scan.slice.Tenants;
+import io.tidewater.scan.snapshot.Snapshot;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has a node hold its tenants over its life: it takes them over, then loads those that nobody has asked for yet, and at last hands them over. */
+public final class OwnTenants implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnTenants.class);
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    private final ThisNode self;
+    private final QueryPeers peers;
+    private final Division division;
+    private final Environment environment;
+    private final TenantLoads loads;
+    private final Handovers handovers;
+    private final Preloader preloader;
+    private volatile boolean closed;
+
+    public OwnTenants(
+            NodeContext context,
+            ThisNode self,
+            QueryPeers peers,
+            Division division,
+            Supplier<Optional<Snapshot>> latest) {
+        this.self = self;
+        this.peers = peers;
+        this.division = division;
+        environment = context.environment();
+        loads = new TenantLoads(
+                column -> latest.get()
+                        .map(now -> now.tenants(column.table(), column.column()))
+                        .orElse(Tenants.NONE),
+                context.metrics());
+        handovers = new Handovers(
+                self, peers, () -> division.columns().map(TenantColumns::all).orElse(Set.of()), loads, environment);
+        preloader = new Preloader(self.name(), loads, environment);
+        context.metrics().watch("tenant_share", () -> (double) self.standing().share() / Standing.WHOLE_SHARE);
+        context.metrics().watch("tenants_to_load", preloader::tenantsLeft);
+    }
+
+    /** The node owns no tenant from now until it can answer. */
+    public void start(BooleanSupplier canAnswer) {
+        self.takeShare(0);
+        Thread.ofPlatform().name("hold-own-tenants").daemon().start(() -> {
+            while (!closed) {
+                if (!canAnswer.getAsBoolean() || !step()) {
+                    environment.sleep(PAUSE);
+                }
+            }
+        });
+    }
+
+    /** Returns whether there is more to do at once. */
+    private boolean step() {
+        try {
+            if (self.standing().share() < Standing.WHOLE_SHARE) {
+                handovers.takeOver();
+            }
+            return division.busiestColumn()
+                    .filter(column -> preloader.step(column, self.withServing(peers)))
+                    .isPresent();
+        } catch (RuntimeException e) {
+            LOG.debug("Cannot load tenants ahead, so their queries will", e);
+            return false;
+        }
+    }
+
+    /** For a node that still answers. */
+    @Override
+    public void close() {
+        closed = true;
+        loads.close();
+        handovers.handOver();
+    }
+}
