@@ -1,5 +1,7 @@
 package io.tidewater.base;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Callable;
 import com.google.common.base.Throwables;
 import com.google.common.math.LongMath;
 import java.time.Duration;
@@ -27,7 +29,8 @@ final class SystemEnvironment implements Environment {
 
     private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
-    /** How long the last two hedged requests took, each as a multiple of its caller's patience. */
+    /** How long the quickest call of each of the last two hedged requests took, as a multiple of its caller's patience. A
+     * hedge that is answered promptly shows that only one server is slow. */
     private record Lateness(double last, double beforeLast) {
         /** One late request is bad luck. After two the service may be overloaded, and sending each twice would keep it so. */
         double stretch() {
@@ -117,21 +120,29 @@ final class SystemEnvironment implements Environment {
     @Override
     public <T> T hedged(Duration patience, Supplier<T> request) {
         var attempts = new ExecutorCompletionService<T>(io);
-        long start = nanoTime();
-        attempts.submit(request::get);
+        var quickest = new AtomicLong(Long.MAX_VALUE);
+        Callable<T> timed = () -> {
+            long start = nanoTime();
+            try {
+                return request.get();
+            } finally {
+                quickest.accumulateAndGet(nanoTime() - start, Math::min);
+            }
+        };
+        attempts.submit(timed);
         try {
             long wait = Math.max(SHORTEST_WAIT_NANOS, (long) (lateness.stretch() * (double) patience.toNanos()));
             int others = 0;
             Future<T> first;
             while ((first = attempts.poll(wait, TimeUnit.NANOSECONDS)) == null) {
-                attempts.submit(request::get);
+                attempts.submit(timed);
                 others++;
                 wait = LongMath.saturatedMultiply(wait, GROWTH);
             }
             for (; others > 0 && first.state() != Future.State.SUCCESS; others--) {
                 first = Objects.requireNonNullElse(attempts.poll(wait, TimeUnit.NANOSECONDS), first);
             }
-            lateness = new Lateness((double) (nanoTime() - start) / (double) patience.toNanos(), lateness.last());
+            lateness = new Lateness((double) quickest.get() / (double) patience.toNanos(), lateness.last());
             return first.get();
         } catch (InterruptedException e) {
             throw cancelled();

@@ -1,5 +1,7 @@
 package io.tidewater.objects;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
@@ -159,27 +161,22 @@ final class Endpoints implements AutoCloseable {
     }
 
     private Endpoint chooseFor(@Nullable String reads) {
-        return Optional.ofNullable(reads).flatMap(this::chooseHolder).orElseGet(this::choose);
+        return Optional.ofNullable(reads)
+                .map(holders::getIfPresent)
+                .flatMap(Endpoints::leastBusy)
+                .orElseGet(() -> {
+                    List<Endpoint> shuffled = new ArrayList<>(all);
+                    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+                    return leastBusy(shuffled).orElse(shuffled.getFirst());
+                });
     }
 
-    /** The first of the least busy, so that one page cache serves an object and a hedge still goes elsewhere. */
-    private Optional<Endpoint> chooseHolder(String key) {
+    /** The first of them, so that one page cache serves an object. A hedge goes elsewhere, and a slow node gets little. */
+    private static Optional<Endpoint> leastBusy(List<Endpoint> among) {
         long now = System.nanoTime();
-        return Objects.requireNonNullElse(holders.getIfPresent(key), List.<Endpoint>of()).stream()
+        return among.stream()
                 .filter(endpoint -> endpoint.looksWell(now))
                 .min(Comparator.comparingInt(endpoint -> endpoint.inFlight.get()));
-    }
-
-    private Endpoint choose() {
-        int start = ThreadLocalRandom.current().nextInt(all.size());
-        long now = System.nanoTime();
-        for (int i = 0; i < all.size(); i++) {
-            Endpoint endpoint = all.get((start + i) % all.size());
-            if (endpoint.looksWell(now)) {
-                return endpoint;
-            }
-        }
-        return all.get(start);
     }
 
     private static S3Client client(

@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
@@ -64,6 +65,15 @@ public final class GroupClient implements AutoCloseable {
     /** A linearizable read, answered by {@link StateMachine#query}. */
     public byte[] query(byte[] request, Duration timeout) throws IOException {
         return call(PeerRpc.QUERY, request, timeout);
+    }
+
+    /**
+     * A linearizable read that goes round the leader, answered by {@link StateMachine#recall}. It is one attempt, which fails
+     * unless a majority is sure of the answer.
+     */
+    public CompletableFuture<byte[]> recall(byte[] request, Duration timeout) {
+        int place = members.indexOf(leader.member()) + ThreadLocalRandom.current().nextInt(1, Math.max(2, members.size()));
+        return channels.call(members.get(place % members.size()), PeerRpc.RECALL, request, timeout);
     }
 
     private byte[] call(PeerRpc rpc, byte[] request, Duration timeout) throws IOException {

@@ -18,7 +18,11 @@ enum PeerRpc {
     /** Succeeds if the member's {@link StateMachine#probe} does. */
     PROBE,
     COMMAND,
-    QUERY;
+    QUERY,
+    /** Returns what a majority agrees on: see {@link Recall}. */
+    RECALL,
+    /** Returns the member's own part of that. */
+    RECALL_ALONE;
 
     static final int MAX_MESSAGE_BYTES = 16 << 20;
 

@@ -19,9 +19,11 @@ final class PeerService {
     private final MachineAdapter adapter;
     private final Supplier<PeerStatus> status;
     private final Supplier<Standing> standing;
+    private final Recall recall;
 
     PeerService(
-            StateMachine machine, MachineAdapter adapter, Supplier<PeerStatus> status, Supplier<Standing> standing) {
+            StateMachine machine, MachineAdapter adapter, Supplier<PeerStatus> status, Supplier<Standing> standing, Recall recall) {
+        this.recall = recall;
         this.standing = standing;
         this.machine = machine;
         this.adapter = adapter;
@@ -55,7 +57,7 @@ final class PeerService {
         });
     }
 
-    private CompletableFuture<byte[]> answer(PeerRpc rpc, byte[] request) throws NotLeaderException {
+    private CompletableFuture<byte[]> answer(PeerRpc rpc, byte[] request) throws IOException {
         return switch (rpc) {
             case STATUS -> CompletableFuture.completedFuture(Json.bytes(status.get()));
             case STANDING -> CompletableFuture.completedFuture(Json.bytes(standing.get()));
@@ -63,6 +65,8 @@ final class PeerService {
             case VOUCH -> leadership().vouch().thenApply(Json::bytes);
             case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);
             case QUERY -> query(leadership(), request);
+            case RECALL -> recall.byMajority(request);
+            case RECALL_ALONE -> CompletableFuture.completedFuture(recall.local().recall(request));
         };
     }
 

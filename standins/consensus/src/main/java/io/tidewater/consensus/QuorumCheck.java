@@ -48,7 +48,7 @@ final class QuorumCheck {
     private void run(CompletableFuture<Void> round) {
         var _ = round.whenComplete((_, _) -> runNext());
         // A member that is not admitted may have forgotten a later term.
-        var _ = majority(peers::status, status -> status.floor() != null && status.term() <= term)
+        var _ = majority(config, peers::status, status -> status.floor() != null && status.term() <= term)
                 .thenAccept(confirmed -> {
                     if (confirmed) {
                         round.complete(null);
@@ -60,12 +60,11 @@ final class QuorumCheck {
 
     /** A peer counts once it has an entry of this term: one that an accepted loss left out restarts before that. */
     CompletableFuture<Boolean> witnesses() {
-        return majority(
-                peers::standing, peer -> peer.witness() && peer.status().log().term() == term);
+        return majority(config, peers::standing, peer -> peer.witness() && peer.status().log().term() == term);
     }
 
     /** Whether enough peers give the wanted answer to make a majority with this member. It waits for no others. */
-    private <T> CompletableFuture<Boolean> majority(
+    static <T> CompletableFuture<Boolean> majority(GroupConfig config,
             Function<NodeSpec, CompletableFuture<T>> question, Predicate<T> wanted) {
         if (config.majority() == 1) {
             return CompletableFuture.completedFuture(true);

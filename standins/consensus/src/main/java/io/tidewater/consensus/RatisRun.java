@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.ArrayList;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
@@ -48,6 +49,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
 
     private static final int PURGE_STEPS = 24;
 
+    /** A member that has more entries to apply takes no part in a {@link Recall}. */
+    private static final int MAX_UNAPPLIED = 256;
+
     private final GroupConfig config;
     private final StateMachine machine;
     private final PeerChannels peers;
@@ -95,7 +99,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.admission = new Admission(config, peers, incarnations, this);
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), true));
-        var service = new PeerService(machine, adapter, this::status, this::standing).definition(config.group());
+        var service = new PeerService(machine, adapter, this::status, this::standing, new Recall(config, peers, this::recall)).definition(config.group());
         var gate = new AdmissionGate(PeerRpc.service(config.group()), admission);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
@@ -313,6 +317,28 @@ final class RatisRun implements Admission.Local, AutoCloseable {
             }
         }
         return Optional.empty();
+    }
+
+    private byte[] recall(byte[] request) throws IOException {
+        Floor floor = admission.floor();
+        LogPosition applied = adapter.applied();
+        RaftLog log = division().getRaftLog();
+        long end = log.getNextIndex();
+        if (floor == null || !applied.reaches(floor.log()) || end - applied.index() > MAX_UNAPPLIED) {
+            throw new IOException("This member is catching up");
+        }
+        List<Entry> unapplied = new ArrayList<>();
+        for (long index = applied.index() + 1; index < end; index++) {
+            LogEntryProto logged = log.get(index);
+            if (logged == null) {
+                throw new IOException("Entry %d has just left the log".formatted(index));
+            }
+            Optional.ofNullable(MachineAdapter.toEntry(logged)).ifPresent(unapplied::add);
+        }
+        // The state goes back when the replica restarts, which it does only once this run has ended.
+        return machine.recall(request, unapplied)
+                .filter(_ -> isAdmitted() && division().getInfo().isAlive())
+                .orElseThrow(() -> new IOException("This member cannot be sure"));
     }
 
     boolean isAdmitted() {

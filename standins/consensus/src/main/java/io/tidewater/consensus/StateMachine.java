@@ -1,5 +1,7 @@
 package io.tidewater.consensus;
 
+import java.util.Optional;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +73,17 @@ public interface StateMachine {
     /** Answers {@link GroupClient#query} on the leader, from any thread, once the state is known to be current. */
     default byte[] query(byte[] request) {
         throw new UnsupportedOperationException("This group answers no queries");
+    }
+
+    /**
+     * Answers {@link GroupClient#recall} from the state as it is, on any member and thread. An answer that has once ceased to
+     * hold must not come back.
+     *
+     * @param unapplied entries that may be committed, and may have been applied just now
+     * @return empty if one of those could change the answer
+     */
+    default Optional<byte[]> recall(byte[] request, List<Entry> unapplied) {
+        return Optional.empty();
     }
 
     /** This member leads, and has applied every entry of earlier terms. */

@@ -1,5 +1,7 @@
 package io.tidewater.consensus;
 
+import java.util.Collections;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Json;
@@ -19,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ListMachine implements StateMachine {
     record Saved(long index, List<String> words) {}
 
-    private final List<String> words = new ArrayList<>();
+    private final List<String> words = Collections.synchronizedList(new ArrayList<>());
     private final Map<String, Long> indexes = new HashMap<>();
     private long index;
     private volatile boolean leads;
@@ -84,6 +86,11 @@ final class ListMachine implements StateMachine {
     public synchronized byte[] query(byte[] request) {
         beforeQuery.run();
         return answer == null ? count() : answer;
+    }
+
+    @Override
+    public Optional<byte[]> recall(byte[] request, List<Entry> unapplied) {
+        return unapplied.isEmpty() ? Optional.of(count()) : Optional.empty();
     }
 
     private byte[] count() {

@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.concurrent.CompletableFuture;
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,6 +136,55 @@ class ReplicaTest {
                     channels.call(group.group.members().getFirst(), PeerRpc.QUERY, new byte[0], Duration.ofSeconds(60));
             assertThatThrownBy(reply::join).hasMessageContaining("no longer leads");
         }
+    }
+
+    @Test
+    void aMajorityRecallsWithoutALeaderAndAMemberThatIsBehindDoesNot() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY);
+                var network = new Partitions();
+                var channels = new PeerChannels(group.group, ClusterTls.forClient(group.group.cluster()))) {
+            group.startAll();
+            int behind = group.after(group.leader(), 1);
+            network.isolate(group.name(behind));
+            group.write(2);
+            int current = group.after(behind, 1);
+            until("a majority has applied both", () -> recall(channels, group, current).isPresent());
+
+            network.partAll();
+            until("nobody leads", () -> group.running().allMatch(member -> group.replicas[member].leadership().isEmpty()));
+
+            until("it is recalled", () -> recall(channels, group, current).equals(Optional.of("2")));
+            assertThat(recall(channels, group, behind)).isEmpty();
+        }
+    }
+
+    @Test
+    void membersThatHaveYetToApplyAnEntryRecallNothing() throws IOException {
+        var mayApply = new CompletableFuture<Void>();
+        try (var group = new TestGroup(directory, 3, RARELY);
+                var channels = new PeerChannels(group.group, ClusterTls.forClient(group.group.cluster()))) {
+            var committed = new CompletableFuture<Void>();
+            group.beforeApply = () -> {
+                committed.complete(null);
+                mayApply.join();
+            };
+            group.startAll();
+            var write = CompletableFuture.runAsync(() -> group.write(1), Environment.SYSTEM.io());
+            try {
+                committed.join();
+
+                assertThat(group.running()).allMatch(member -> recall(channels, group, member).isEmpty());
+            } finally {
+                mayApply.complete(null);
+                write.join();
+            }
+        }
+    }
+
+    private static Optional<String> recall(PeerChannels channels, TestGroup group, int member) {
+        return PeerChannels.await(channels.call(
+                        group.group.members().get(member), PeerRpc.RECALL, new byte[0], Duration.ofSeconds(60)))
+                .map(answer -> new String(answer, UTF_8));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tidewater.store.blob;
 
+import com.google.common.collect.Maps;
+import java.util.Comparator;
 import io.tidewater.store.namespace.BlobId;
 import io.tidewater.store.namespace.Membership;
 import io.tidewater.store.namespace.Run;
@@ -143,6 +145,8 @@ public final class Copies {
         List<String> holders = new ArrayList<>(object.holders());
         tenure.run().ifPresent(_ -> holders.remove(tenure.name()));
         Collections.shuffle(holders);
+        Map<String, Integer> unanswered = Maps.toMap(holders, peers::unanswered);
+        holders.sort(Comparator.comparingInt(node -> unanswered.getOrDefault(node, 0)));
         var attempts =
                 new Attempts<>(() -> wellFirst(holders), (node, _) -> peers.read(node, Blob.of(object), from, to));
         if (!attempts.await(1, READ_PATIENCE, () -> {})) {

@@ -87,6 +87,11 @@ public final class Peers {
                 && (peer.inFlight.get() == 0 || now - peer.progressAt < QUIET_NANOS);
     }
 
+    /** The requests that it has yet to answer. A slow or silent node soon has more than the others. */
+    int unanswered(String node) {
+        return health(node).inFlight.get();
+    }
+
     /** Completes when the node has checked and synced the file, with the run that did. */
     CompletableFuture<Run> store(String node, Blob blob, Path file, Runnable advanced) {
         try {

@@ -1,5 +1,7 @@
 package io.tidewater.store.namespace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.CompletableFuture;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
@@ -19,7 +21,7 @@ public final class NamespaceClient implements AutoCloseable {
 
     private final GroupClient group;
     private final SharedLookups lookups = new SharedLookups(
-            keys -> ask(new Query.Lookup(keys), Query.Found.class).objects());
+            keys -> ask(new Query.Lookup(keys), Query.Found.class).objects(), this::recall);
 
     public NamespaceClient(ClusterConfig config) {
         group = new GroupClient(new Group(config, voters(config)));
@@ -70,6 +72,10 @@ public final class NamespaceClient implements AutoCloseable {
 
     public Query.Summary summary() throws IOException {
         return ask(new Query.Describe(), Query.Summary.class);
+    }
+
+    private CompletableFuture<StoredObject> recall(String key) {
+        return group.recall(key.getBytes(UTF_8), TIMEOUT).thenApply(found -> Codec.decode(found, StoredObject.class));
     }
 
     private <T> T ask(Query query, Class<T> answer) throws IOException {

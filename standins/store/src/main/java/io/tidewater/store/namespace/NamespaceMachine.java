@@ -1,5 +1,7 @@
 package io.tidewater.store.namespace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Optional;
 import io.tidewater.base.Json;
 import io.tidewater.consensus.DamagedSnapshotException;
 import io.tidewater.consensus.Entry;
@@ -65,9 +67,7 @@ public final class NamespaceMachine implements StateMachine {
 
     @Override
     public byte[] apply(Entry entry) {
-        byte[] json = new byte[entry.data().remaining()];
-        entry.data().get(json);
-        Command command = Codec.decode(json, Command.class);
+        Command command = decode(entry);
         synchronized (this) {
             index = entry.index();
             if (command instanceof Command.Join join) {
@@ -91,6 +91,30 @@ public final class NamespaceMachine implements StateMachine {
             answer = namespace.answer(query);
         }
         return Codec.encode(answer);
+    }
+
+    /** The object under a key. A key's absence can come back, so that is left to the leader. */
+    @Override
+    public Optional<byte[]> recall(byte[] request, List<Entry> unapplied) {
+        String key = new String(request, UTF_8);
+        if (unapplied.stream().map(NamespaceMachine::decode).anyMatch(command -> names(command, key))) {
+            return Optional.empty();
+        }
+        synchronized (this) {
+            var found = (Query.Found) namespace.answer(new Query.Lookup(List.of(key)));
+            return Optional.ofNullable(found.objects().get(key)).map(Codec::encode);
+        }
+    }
+
+    private static boolean names(Command command, String key) {
+        return (command instanceof Command.Put put && put.object().key().equals(key))
+                || (command instanceof Command.Delete delete && delete.key().equals(key));
+    }
+
+    private static Command decode(Entry entry) {
+        byte[] json = new byte[entry.data().remaining()];
+        entry.data().get(json);
+        return Codec.decode(json, Command.class);
     }
 
     @Override

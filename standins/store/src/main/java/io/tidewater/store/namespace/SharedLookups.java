@@ -1,5 +1,6 @@
 package io.tidewater.store.namespace;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -15,11 +16,17 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * Lets concurrent lookups share one call to the leader. A batch takes no key once it has been sent, so each answer is
- * from after its request arrived.
+ * from after its request arrived. If the leader is late, the other voters are asked, so that objects can be read through an
+ * election.
  */
 final class SharedLookups {
     /** Lookups that arrive while this many batches are out form the next one. */
     private static final int MAX_IN_FLIGHT = 3;
+
+    private static final Duration PATIENCE = Duration.ofMillis(40);
+
+    /** A leader that is late because all voters are busy must not make them much busier. */
+    private static final int MAX_RECALLS = 64;
 
     interface Leader {
         Map<String, StoredObject> lookup(List<String> keys) throws IOException;
@@ -32,10 +39,14 @@ final class SharedLookups {
     }
 
     private final Leader leader;
+    private final Function<String, CompletableFuture<StoredObject>> voters;
+    private final Semaphore recalls = new Semaphore(MAX_RECALLS);
     private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
     private Batch open = new Batch();
 
-    SharedLookups(Leader leader) {
+    /** @param voters finds an object without the leader, or fails */
+    SharedLookups(Leader leader, Function<String, CompletableFuture<StoredObject>> voters) {
+        this.voters = voters;
         this.leader = leader;
     }
 
@@ -43,19 +54,31 @@ final class SharedLookups {
     Optional<StoredObject> lookup(String key, Duration slack) throws IOException {
         Batch batch = join(key);
         try {
-            try {
-                batch.answer.get(slack.toNanos(), TimeUnit.NANOSECONDS);
-            } catch (TimeoutException _) {
-                if (claim(batch)) {
-                    send(batch);
-                }
+            if (!isAnswered(batch, slack) && claim(batch)) {
+                Thread.startVirtualThread(() -> send(batch));
             }
-            return Optional.ofNullable(batch.answer.get().get(key));
+            if (isAnswered(batch, PATIENCE) || !recalls.tryAcquire()) {
+                return Optional.ofNullable(batch.answer.get().get(key));
+            }
+            CompletableFuture<Map<String, StoredObject>> first = batch.answer.copy();
+            var _ = voters.apply(key)
+                    .whenComplete((_, _) -> recalls.release())
+                    .thenAccept(object -> first.complete(Map.of(key, object)));
+            return Optional.ofNullable(first.get().get(key));
         } catch (ExecutionException e) {
             throw new IOException(batch.answer.exceptionNow().getMessage(), e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
+        }
+    }
+
+    private static boolean isAnswered(Batch batch, Duration within) throws InterruptedException, ExecutionException {
+        try {
+            batch.answer.get(within.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (TimeoutException _) {
+            return false;
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.store.namespace;
 
+import io.tidewater.consensus.Entry;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +29,20 @@ class NamespaceTest {
         namespace.apply(new Command.StartGeneration(Namespace.OPEN_GENERATIONS));
         assertThat(put(object)).isEqualTo(Verdict.VOID);
         assertThat(lookup("a")).isNull();
+    }
+
+    @Test
+    void aVoterRecallsOnlyAnObjectThatNoEntryInItsLogMayChange() {
+        var voter = new NamespaceMachine();
+        StoredObject object = upload("a");
+        byte[] key = {'a'};
+        assertThat(voter.recall(key, List.of())).isEmpty();
+        var _ = voter.apply(logged(new Command.Put(object, true, null)));
+
+        assertThat(voter.recall(key, List.of(logged(new Command.Put(upload("b"), true, null)))))
+                .contains(Codec.encode(object));
+        assertThat(voter.recall(key, List.of(logged(new Command.Put(upload("a"), false, null))))).isEmpty();
+        assertThat(voter.recall(key, List.of(logged(new Command.Delete("a", object.blob()))))).isEmpty();
     }
 
     @Test
@@ -156,6 +172,10 @@ class NamespaceTest {
             assertThat(namespace.summary()).isEqualTo(afresh.summary());
             assertThat(namespace.answer(moves)).isEqualTo(afresh.answer(moves));
         }
+    }
+
+    private static Entry logged(Command command) {
+        return new Entry(1, 1, ByteBuffer.wrap(Codec.encode(command)));
     }
 
     private Run run(long number) {

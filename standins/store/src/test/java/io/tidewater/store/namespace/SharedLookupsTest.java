@@ -1,5 +1,7 @@
 package io.tidewater.store.namespace;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
@@ -14,6 +16,16 @@ import org.junit.jupiter.api.Test;
 
 class SharedLookupsTest {
     @Test
+    void theOtherVotersAnswerWhileTheLeaderIsSilent() throws IOException {
+        var object = new StoredObject("k", BlobId.FIRST, 1, "", 0, List.of(), 0);
+        var leader = new CompletableFuture<Map<String, StoredObject>>();
+        var lookups = new SharedLookups(_ -> leader.join(), _ -> CompletableFuture.completedFuture(object));
+
+        assertThat(lookups.lookup("k", Duration.ZERO)).contains(object);
+        leader.complete(Map.of());
+    }
+
+    @Test
     void noLookupIsAnsweredByACallThatBeganBeforeIt() {
         var calls = new AtomicInteger();
         var lookups = new SharedLookups(keys -> {
@@ -22,7 +34,7 @@ class SharedLookupsTest {
             return keys.stream()
                     .collect(Collectors.toMap(
                             key -> key, key -> new StoredObject(key, BlobId.FIRST, call, "", 0, List.of(), 0)));
-        });
+        }, _ -> CompletableFuture.failedFuture(new IOException("Unsure")));
         Environment.SYSTEM.inParallel(IntStream.range(0, 32).boxed().toList(), client -> {
             for (int i = 0; i < 50; i++) {
                 int begun = calls.get();
