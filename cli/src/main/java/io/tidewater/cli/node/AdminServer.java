@@ -1,5 +1,6 @@
 package io.tidewater.cli.node;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -44,12 +45,14 @@ final class AdminServer {
 
     private final ClusterConfig config;
     private final Supplier<NodeReport> report;
+    private final BooleanSupplier isDraining;
     private final Metrics metrics;
     private final PrometheusPage prometheus;
     private final TableSizes tables;
     private final ClientWaits waits = new ClientWaits(() -> PATIENCE, MOST_WAITING);
 
-    AdminServer(NodeContext context, Supplier<NodeReport> report, TableSizes tables) {
+    AdminServer(NodeContext context, Supplier<NodeReport> report, BooleanSupplier isDraining, TableSizes tables) {
+        this.isDraining = isDraining;
         this.tables = tables;
         this.config = context.config();
         this.metrics = context.metrics();
@@ -141,12 +144,14 @@ final class AdminServer {
                                 .getBytes(UTF_8));
     }
 
-    private static Reply health(NodeReport report, boolean withProblems) {
+    private Reply health(NodeReport report, boolean withProblems) {
         List<String> problems = withProblems ? report.problems() : List.of();
         String body = (report.serving() ? "serving\n" : "not serving\n")
                 + problems.stream().map(problem -> problem + "\n").collect(Collectors.joining());
+        // At a 404 HAProxy sends no new connections, and leaves the others open.
+        int unready = isDraining.getAsBoolean() ? HttpURLConnection.HTTP_NOT_FOUND : HttpURLConnection.HTTP_UNAVAILABLE;
         return new Reply(
-                report.serving() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+                report.serving() ? HttpURLConnection.HTTP_OK : unready,
                 TEXT,
                 body.getBytes(UTF_8));
     }

@@ -5,6 +5,11 @@ public interface Node extends AutoCloseable {
     /** Answers at once, from memory. */
     NodeReport report();
 
+    /** Whether it does not serve only because it wants no new clients. Those that it has may finish. */
+    default boolean isDraining() {
+        return false;
+    }
+
     @Override
     void close();
 }

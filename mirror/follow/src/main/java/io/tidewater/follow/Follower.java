@@ -62,6 +62,9 @@ final class Follower {
 
     private record Relay(Timeline timeline, Database database, long slot) {}
 
+    /** A slot of the metalog that a read needs. */
+    private record Awaited(long slot, long sinceNanos) {}
+
     private final Environment environment;
     private final ObjectStore store;
     private final UUID mirror;
@@ -74,6 +77,7 @@ final class Follower {
     private final List<Tail> tails =
             Stream.of(Database.values()).map(_ -> new Tail()).toList();
     private volatile @Nullable Loaded loaded;
+    private volatile Awaited awaited = new Awaited(0, 0);
     private long sweptNanos;
     private long batchBytes;
     private long notedMark = -1;
@@ -214,6 +218,9 @@ final class Follower {
     /** Follows the log through that slot, by peers' entries if it can. Returns false if the timeline is lost. */
     boolean reach(Timeline timeline, Database database, long slot, Patience patience) {
         if (timeline.served(database).slot() < slot) {
+            if (database == Database.LIVE && timeline.served(database).slot() >= awaited.slot) {
+                awaited = new Awaited(slot, environment.nanoTime());
+            }
             // A crowd of reads at the lock would keep the store's answers out.
             relays.await(new Relay(timeline, database, slot), patience.cancellation(), () -> {
                 var _ = reachByRelay(timeline, database, slot);
@@ -226,6 +233,13 @@ final class Follower {
                     "another query node has seen entry %d, which the store lacks".formatted(slot), null);
         }
         return timeline.lostBecause().isEmpty() && timeline.served(database).slot() >= slot;
+    }
+
+    Duration waitToCatchUp() {
+        Awaited now = awaited;
+        return serves(live -> live.slot() < now.slot)
+                ? Duration.ofNanos(environment.nanoTime() - now.sinceNanos)
+                : Duration.ZERO;
     }
 
     private boolean reachByRelay(Timeline timeline, Database database, long slot) {

@@ -193,6 +193,16 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         }
     }
 
+    /** See {@link MembershipKeeper#roundWait}. */
+    public Duration waitForPeers() {
+        return agreeing.orElseThrow().keeper.roundWait();
+    }
+
+    /** How long a read has now been waiting for this node to follow the metalog as far as another has. */
+    public Duration waitToCatchUp() {
+        return follower.waitToCatchUp();
+    }
+
     private boolean isClient() {
         return agreeing.filter(now -> now.keeper.isClient()).isPresent();
     }

@@ -1,5 +1,6 @@
 package io.tidewater.query;
 
+import io.tidewater.query.shed.Shedding;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
@@ -53,6 +54,7 @@ public final class QueryNode implements Node {
     private final QueryBackend backend;
     private final PgServer server;
     private final WarmUp warmUp;
+    private final Shedding shedding;
     private final Users users;
     private final ScheduledExecutorService userWatch = Threads.scheduler("users", 1);
 
@@ -103,6 +105,7 @@ public final class QueryNode implements Node {
                 peerPort,
                 QueryBackend.sessionThreads(),
                 () -> mirror.report().serving());
+        shedding = new Shedding(context, server, mirror, peers, this::ownReport);
         peers.announce(
                 Suppliers.memoizeWithExpiration(() -> backend.asOwner().announce(report().serving()), STANDING_AGE));
         userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);
@@ -139,6 +142,15 @@ public final class QueryNode implements Node {
 
     @Override
     public NodeReport report() {
+        return shedding.report();
+    }
+
+    @Override
+    public boolean isDraining() {
+        return shedding.isOn();
+    }
+
+    private NodeReport ownReport() {
         NodeReport report = DescriptionWait.report(config, mirror);
         List<String> problems = Stream.concat(report.problems().stream(), shapes.problems().stream())
                 .toList();
@@ -148,6 +160,7 @@ public final class QueryNode implements Node {
     @Override
     public void close() {
         backend.ownTenants().close();
+        shedding.close();
         userWatch.shutdownNow();
         warmUp.close();
         server.close();

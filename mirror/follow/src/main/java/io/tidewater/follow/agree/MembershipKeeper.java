@@ -233,6 +233,15 @@ public final class MembershipKeeper {
         return !agreement.membership().isVacant() && agreement.nanosSinceAgreed() > TROUBLE.toNanos();
     }
 
+    /** How long the running round has waited. It is zero for one of two members, which cannot tell which of them is slow. */
+    public Duration roundWait() {
+        return agreement
+                .stall()
+                .filter(stall -> stall.membership().members().size() != 2 || !stall.membership().has(self))
+                .map(stall -> PULSE.multipliedBy(stall.pulses()))
+                .orElse(Duration.ZERO);
+    }
+
     /** Why the running round does not end. */
     public String obstacle() {
         Stall stall = agreement.stall().orElse(null);

@@ -1,5 +1,8 @@
 package io.tidewater.pgwire.server;
 
+import java.io.IOException;
+import java.util.function.Supplier;
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.pgsql.PgException;
@@ -32,6 +35,7 @@ final class ConnectedClient implements Client {
     private final MessageReader in;
     private final MessageWriter out;
     private final Runnable watchDeadlines;
+    private final Supplier<Optional<PgException>> dismissal;
     private final Thread thread = Thread.currentThread();
     private long lastSeenNanos;
     private ClientEncoding encoding = ClientEncoding.UTF8;
@@ -40,6 +44,9 @@ final class ConnectedClient implements Client {
 
     // Guarded by this, so that a cancel cannot pass on to the next statement.
     private @Nullable Session running;
+    private boolean resting;
+    private long busySinceNanos = System.nanoTime();
+    private Optional<PgException> dismissedFor = Optional.empty();
     private volatile long deadlineNanos = NO_DEADLINE;
     private volatile @Nullable String cancelReason;
 
@@ -50,7 +57,9 @@ final class ConnectedClient implements Client {
             SessionSettings settings,
             MessageReader in,
             MessageWriter out,
-            Runnable watchDeadlines) {
+            Runnable watchDeadlines,
+ Supplier<Optional<PgException>> dismissal) {
+        this.dismissal = dismissal;
         this.watchDeadlines = watchDeadlines;
         this.startup = startup;
         this.processId = processId;
@@ -179,6 +188,47 @@ final class ConnectedClient implements Client {
         running = null;
         deadlineNanos = NO_DEADLINE;
         cancelReason = null;
+    }
+
+    /** Waits for the first message of the next transaction. This is where a session ends if the server dismisses it. */
+    char rest() throws IOException {
+        setResting(true);
+        endIfResting();
+        char type;
+        try {
+            type = in.next();
+        } catch (IOException e) {
+            setResting(false);
+            throw e;
+        }
+        setResting(false);
+        return type;
+    }
+
+    private synchronized void setResting(boolean now) throws FatalException {
+        resting = now;
+        busySinceNanos = System.nanoTime();
+        if (dismissedFor.isPresent()) {
+            throw new FatalException(dismissedFor.get());
+        }
+    }
+
+    /** Does nothing unless the server dismisses its clients. */
+    synchronized void endIfResting() {
+        if (resting && dismissedFor.isEmpty()) {
+            dismissedFor = dismissal.get();
+            if (dismissedFor.isPresent()) {
+                try {
+                    socket.shutdownInput(); // Its own thread wakes, and can still write the reason.
+                } catch (IOException _) {
+                    terminate();
+                }
+            }
+        }
+    }
+
+    synchronized boolean isBusySince(long nanos) {
+        return !resting && busySinceNanos - nanos > 0;
     }
 
     /** Starts the timeout for an open block, which the client's next message ends. */

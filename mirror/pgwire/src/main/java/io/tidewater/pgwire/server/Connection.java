@@ -131,6 +131,11 @@ final class Connection {
         if (code != PROTOCOL_3_0 || !startup.unknownOptions().isEmpty()) {
             out.negotiateVersion(PROTOCOL_3_0, startup.unknownOptions());
         }
+        Optional<PgException> dismissal = server.dismissal();
+        if (dismissal.isPresent()) {
+            // Only this code makes libpq try its next host.
+            throw new FatalException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(dismissal.get().getMessage()));
+        }
         authenticate(startup.user(), in, out);
         if (!server.sessionSlots.tryAcquire()) {
             throw new FatalException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
@@ -169,7 +174,7 @@ final class Connection {
     private void converse(StartupPacket startup, MessageReader in, MessageWriter out) throws IOException {
         var settings = new SessionSettings(server.backend.settings(), startup.settings());
         var connected =
-                new ConnectedClient(startup, processId, socket, settings, in, out, () -> server.watched.add(this));
+                new ConnectedClient(startup, processId, socket, settings, in, out, () -> server.watched.add(this), server::dismissal);
         try (Session session = server.backend.open(connected)) {
             var conversation = new Conversation(connected, session, in, out);
             client = connected;

@@ -40,6 +40,7 @@ final class Conversation {
     private final BiConsumer<String, String> reportParameter;
 
     private boolean skippingToSync;
+    private boolean isReady;
     private boolean reportedStandby;
     /**
      * Drivers send BEGIN by itself, with the first statement right behind it. Its reply then travels with that
@@ -65,7 +66,7 @@ final class Conversation {
             out.parameterStatus("session_authorization", client.user());
             reportStandby();
             ready();
-            for (char type = in.next(); type != 'X'; type = in.next()) {
+            for (char type = next(); type != 'X'; type = next()) {
                 client.stopIdling();
                 if (!skippingToSync || type == 'S') {
                     handle(type);
@@ -79,6 +80,12 @@ final class Conversation {
         } finally {
             transaction.finish(false);
         }
+    }
+
+    private char next() throws IOException {
+        boolean isBetweenTransactions = isReady && !transaction.inBlock() && !in.hasMore();
+        isReady = false;
+        return isBetweenTransactions ? client.rest() : in.next();
     }
 
     private void handle(char type) throws IOException {
@@ -326,6 +333,7 @@ final class Conversation {
         if (!holdsReply) {
             out.flush();
         }
+        isReady = true;
         client.startIdling();
     }
 

@@ -1,5 +1,11 @@
 package io.tidewater.pgwire.server;
 
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.PgException;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -33,6 +39,8 @@ public final class PgServer implements AutoCloseable {
     private static final Duration LOGIN_GAP = Duration.ofMillis(3);
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
 
+    private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
+
     final ServerOptions options;
     final Backend backend;
     final Semaphore sessionSlots;
@@ -47,6 +55,8 @@ public final class PgServer implements AutoCloseable {
     private final ExecutorService threads;
     private final Thread acceptor =
             Thread.ofPlatform().daemon().name("sql-accept").unstarted(this::accept);
+
+    private volatile @Nullable PgException dismissal;
 
     private PgServer(ServerOptions options, Backend backend, ServerSocket listener) {
         this.options = options;
@@ -80,9 +90,7 @@ public final class PgServer implements AutoCloseable {
 
     /** The clients that have a session now. */
     public List<Client> clients() {
-        return connections.values().stream()
-                .<Client>flatMap(it -> it.client().stream())
-                .toList();
+        return List.copyOf(connected().toList());
     }
 
     /** Returns whether the key is that of a session here. */
@@ -90,6 +98,40 @@ public final class PgServer implements AutoCloseable {
     public boolean cancel(CancelKey key) {
         Connection target = connections.get(key.processId());
         return target != null && target.cancel(key.secret());
+    }
+
+    /** Refuses logins from now on, and ends each session as soon as it is between transactions. Both are told the reason. */
+    public void dismissClients(PgException reason) {
+        dismissal = reason;
+        connected().forEach(ConnectedClient::endIfResting);
+    }
+
+    /** Undoes {@link #dismissClients}, unless the server is stopping. */
+    public void admitClients() {
+        dismissal = null;
+    }
+
+    /** Drops the connections whose statement or open transaction began after that {@link System#nanoTime}. */
+    public void endTransactionsSince(long nanos) {
+        connected().filter(client -> client.isBusySince(nanos)).forEach(Client::terminate);
+    }
+
+    /** Closes the port, dismisses the clients, and waits for the last of them for at most so long. */
+    public void drain(Duration patience) {
+        if (!stop(connection -> connection.client().ifPresent(ConnectedClient::endIfResting), patience)) {
+            LOG.info("{} SQL sessions are still busy, and will be ended.", connections.size());
+        }
+    }
+
+    /** Why sessions must end, if they must. */
+    Optional<PgException> dismissal() {
+        return listener.isClosed()
+                ? Optional.of(new PgException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the server is stopping"))
+                : Optional.ofNullable(dismissal);
+    }
+
+    private Stream<ConnectedClient> connected() {
+        return connections.values().stream().flatMap(it -> it.client().stream());
     }
 
     private void accept() {
@@ -142,7 +184,7 @@ public final class PgServer implements AutoCloseable {
     }
 
     private void watchDeadlines() {
-        while (!listener.isClosed()) {
+        while (!threads.isTerminated()) {
             LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
             long now = System.nanoTime();
             watched.forEach(connection -> connection.checkDeadline(now));
@@ -152,18 +194,24 @@ public final class PgServer implements AutoCloseable {
     /** Drops every connection, and waits a while for the sessions to close. */
     @Override
     public void close() {
+        if (!stop(Connection::terminate, CLOSE_PATIENCE)) {
+            LOG.warn("{} SQL sessions did not end when asked to", connections.size());
+        }
+    }
+
+    /** Returns whether all connections have ended. */
+    private boolean stop(Consumer<Connection> end, Duration patience) {
         try {
             listener.close();
             acceptor.join();
-            connections.values().forEach(Connection::terminate);
+            connections.values().forEach(end);
             threads.shutdown();
-            if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {
-                LOG.warn("{} SQL sessions did not end when asked to", connections.size());
-            }
+            return threads.awaitTermination(patience.toNanos(), TimeUnit.NANOSECONDS);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+            return false;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.pgwire.server;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,7 +127,7 @@ class MessageFuzzTest {
         var out = new MessageWriter(replies);
         var startup = new StartupPacket("ann", "db", Map.of(), List.of());
         var client = new ConnectedClient(
-                startup, 1, new Socket(), new SessionSettings(List.of(), Map.of()), in, out, () -> {});
+                startup, 1, new Socket(), new SessionSettings(List.of(), Map.of()), in, out, () -> {}, Optional::empty);
         try (Session session = backend.open(client)) {
             new Conversation(client, session, in, out).run();
         } catch (EOFException | FatalException _) {

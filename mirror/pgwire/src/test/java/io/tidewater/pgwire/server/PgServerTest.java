@@ -1,5 +1,9 @@
 package io.tidewater.pgwire.server;
 
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.PgException;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,6 +100,60 @@ class PgServerTest {
             assertThat(client.unwrap(PGConnection.class).getBackendPID())
                     .isPositive()
                     .isNotEqualTo(first);
+        }
+    }
+
+    @Test
+    void dismissesClientsBetweenTheirTransactionsUntilItAdmitsThemAgain() throws SQLException {
+        try (Connection idle = connect("");
+                Connection busy = connect("")) {
+            busy.setAutoCommit(false);
+            run(busy, "table");
+
+            server.dismissClients(new PgException(SqlState.CANNOT_CONNECT_NOW, "go elsewhere"));
+
+            Eventually.until("the idle session has ended", () -> server.clients().size() == 1);
+            assertThat(idle.isValid(30)).isFalse();
+            assertFails("57P03", () -> connect(""));
+            run(busy, "table");
+            busy.commit();
+            assertThat(busy.isValid(30)).isFalse();
+        }
+        server.admitClients();
+        try (Connection later = connect("")) {
+            assertThat(later.isValid(30)).isTrue();
+        }
+    }
+
+    @Test
+    void endsOnlyTheTransactionsThatBeganAfterAMoment() throws SQLException {
+        try (Connection earlier = connect("");
+                Connection later = connect("")) {
+            run(earlier, "BEGIN");
+            long moment = System.nanoTime();
+            run(later, "BEGIN");
+            run(earlier, "table");
+
+            server.endTransactionsSince(moment);
+
+            assertThat(earlier.isValid(30)).isTrue();
+            assertThat(later.isValid(30)).isFalse();
+        }
+    }
+
+    @Test
+    void aDrainWaitsForOpenTransactionsAndNotForIdleSessions() throws SQLException {
+        try (var _ = connect("");
+                Connection busy = connect("")) {
+            run(busy, "BEGIN");
+
+            var drained = CompletableFuture.runAsync(() -> server.drain(Duration.ofDays(1)), Thread::startVirtualThread);
+
+            Eventually.until("the idle session has ended", () -> server.clients().size() == 1);
+            run(busy, "table");
+            assertThat(drained).isNotDone();
+            run(busy, "COMMIT");
+            drained.join();
         }
     }
 
