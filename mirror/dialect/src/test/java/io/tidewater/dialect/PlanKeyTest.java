@@ -44,6 +44,6 @@ class PlanKeyTest {
     }
 
     private static PlanKey keyOf(String sql) {
-        return PlanKey.of(SmallCatalog.translate(sql).plan());
+        return PlanKey.of(SmallCatalog.translate(sql));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import java.util.Set;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
@@ -59,8 +60,8 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     }
 
     @Override
-    public Object definition(int tableId) {
-        return snapshot.definition(tableId);
+    public Object definition(int tableId, Set<Integer> columnIds) {
+        return snapshot.definition(tableId, columnIds);
     }
 
     @Override

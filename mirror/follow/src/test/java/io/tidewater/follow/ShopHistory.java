@@ -316,6 +316,24 @@ public final class ShopHistory {
         written.publish(0);
     }
 
+    public void renameColumnOfOrders(String from, String to) {
+        Table orders = tables.get(2);
+        orders.fields.replaceAll(
+                field -> field.name.equals(from) ? new Field(to, field.type, field.declaration, field.draw) : field);
+        orders.define();
+        log("ALTER TABLE orders RENAME %s TO %s".formatted(from, to));
+        written.publish(0);
+    }
+
+    public void dropLastColumnOfOrders() {
+        Table orders = tables.get(2);
+        Field dropped = orders.fields.removeLast();
+        orders.rows.values().forEach(List::removeLast);
+        orders.define();
+        log("ALTER TABLE orders DROP " + dropped.name);
+        written.publish(0);
+    }
+
     public void deleteOrder(long id) {
         written.begin();
         tables.get(2).delete(List.of(id));

@@ -1,18 +1,22 @@
 package io.tidewater.maintained;
 
+import java.util.SortedMap;
+import java.util.Set;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 
-/** The tables that a statement reads, as they were defined when it was translated. DDL on other tables leaves them equal. */
+/** The columns that a statement reads, as they were defined when it was translated. DDL on other columns leaves them equal. */
 final class Definitions {
-    private final List<Integer> tableIds;
+    /** By their table's id. */
+    private final SortedMap<Integer, Set<Integer>> columnIds;
+
     private final List<Object> definitions;
     /** Snapshots share this list until some schema changes, so most need no comparison. */
     private volatile List<TableSchema> lastMatch;
 
-    Definitions(List<Integer> tableIds, Snapshot at) {
-        this.tableIds = tableIds;
+    Definitions(SortedMap<Integer, Set<Integer>> columnIds, Snapshot at) {
+        this.columnIds = columnIds;
         definitions = in(at);
         lastMatch = at.tables();
     }
@@ -31,7 +35,7 @@ final class Definitions {
     }
 
     private List<Object> in(Snapshot snapshot) {
-        return tableIds.stream().map(snapshot::definition).toList();
+        return columnIds.entrySet().stream().map(table -> snapshot.definition(table.getKey(), table.getValue())).toList();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tidewater.maintained;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
@@ -107,9 +109,11 @@ public final class MaintainedQueries implements AutoCloseable {
      */
     public Statement statement(
             String sql, Translation translation, Map<Relation.Table, TableSchema> schemas, Snapshot at) {
-        var definitions = new Definitions(
-                schemas.values().stream().map(TableSchema::id).sorted().toList(), at);
-        var meaning = new Meaning(PlanKey.of(translation.plan()), definitions);
+        PlanKey plan = PlanKey.of(translation);
+        SortedMap<Integer, Set<Integer>> columnIds = new TreeMap<>();
+        schemas.forEach((table, schema) -> columnIds.merge(schema.id(), plan.usedColumns(table), Sets::union));
+        var definitions = new Definitions(columnIds, at);
+        var meaning = new Meaning(plan, definitions);
         // It is made outside the cache's lock, which other statements share.
         Statement known = statements.getIfPresent(meaning);
         Statement made = known != null ? known : new Statement(this, sql, translation, schemas, definitions);

@@ -246,14 +246,14 @@ class MaintainedQueriesTest {
     }
 
     @Test
-    void ddlDropsOnlyTheShapesOfItsTable() throws SQLException {
+    void ddlDropsOnlyTheShapesOfItsColumn() throws SQLException {
         String byRegion = "SELECT region, count(*) FROM accounts WHERE id > ?::int GROUP BY 1 ORDER BY 1";
         start(follower, EAGER);
         runUntilHit(byRegion);
         runUntilHit(BY_ACCOUNT);
         long spared = node.shapes.reports().getFirst().id();
 
-        history.addColumnToOrders();
+        history.renameColumnOfOrders("status", "state");
         follower.step();
         Eventually.until("that of the table is dropped", () -> hasReason("a schema changed"));
         runUntilHit(byRegion);
@@ -262,6 +262,43 @@ class MaintainedQueriesTest {
                 .filteredOn(report -> report.sql().contains("accounts"))
                 .extracting(KeptShape.Report::id, KeptShape.Report::state)
                 .containsExactly(tuple(spared, "maintained"));
+    }
+
+    @Test
+    void aShapeOutlivesDdlOnTheOtherColumnsOfItsTable() throws SQLException {
+        start(follower, EAGER);
+        runUntilHit(BY_ACCOUNT);
+        long kept = node.shapes.reports().getFirst().id();
+
+        for (Runnable ddl : List.<Runnable>of(
+                history::addColumnToOrders,
+                () -> history.renameColumnOfOrders("due", "owed"),
+                history::dropLastColumnOfOrders,
+                history::dropLastColumnOfOrders)) {
+            ddl.run();
+            history.advanceRows();
+            follower.step();
+            runUntilHit(BY_ACCOUNT);
+
+            assertThat(node.shapes.reports())
+                    .extracting(KeptShape.Report::id, KeptShape.Report::state)
+                    .containsExactly(tuple(kept, "maintained"));
+        }
+    }
+
+    @Test
+    void aShapeEndsWhenAnotherColumnTakesTheNameOfOneThatItReads() throws SQLException {
+        start(follower, EAGER);
+        runUntilHit(BY_ACCOUNT);
+        long old = node.shapes.reports().getFirst().id();
+
+        history.addColumnToOrders();
+        history.renameColumnOfOrders("account", "former");
+        history.renameColumnOfOrders("extra1", "account");
+        follower.step();
+
+        Eventually.until("it is dropped", () -> node.shapes.reports().stream()
+                .noneMatch(report -> report.id() == old && report.state().equals("maintained")));
     }
 
     @Test

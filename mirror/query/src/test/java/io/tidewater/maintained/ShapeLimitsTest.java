@@ -177,7 +177,7 @@ class ShapeLimitsTest {
         start(1 << 30, 1);
         runUntil("building", costlyCount(), NOBODY);
 
-        history.addColumnToOrders();
+        history.renameColumnOfOrders("status", "state");
         follower.step();
 
         Eventually.until("it is dropped", () -> hasReason("a schema changed"));

@@ -1,5 +1,12 @@
 package io.tidewater.dialect.plan;
 
+import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.Relation;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
+import java.util.Set;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.value.Footprint;
 import java.lang.reflect.RecordComponent;
@@ -11,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Equal for two plans only if they compute the same from the same tables and parameters. Plans themselves cannot be
- * compared, since each analysis makes slots and common tables of its own.
+ * compared, since each analysis makes slots and common tables of its own. Columns that a plan does not use are
+ * no part of its key.
  */
 public final class PlanKey {
     private static final ClassValue<RecordComponent[]> COMPONENTS = new ClassValue<>() {
@@ -26,16 +34,26 @@ public final class PlanKey {
 
     private final List<@Nullable Object> tokens;
     private final int hash;
+    private final SetMultimap<Relation.Table, Integer> usedColumns;
 
-    private PlanKey(List<@Nullable Object> tokens) {
-        this.tokens = tokens;
+    private PlanKey(Writer writer) {
+        tokens = writer.tokens;
         hash = tokens.hashCode();
+        usedColumns = ImmutableSetMultimap.copyOf(writer.usedColumns);
     }
 
-    public static PlanKey of(Plan plan) {
+    public static PlanKey of(Translation translation) {
         var writer = new Writer();
-        writer.add(plan);
-        return new PlanKey(writer.tokens);
+        writer.add(translation.plan());
+        writer.scans.forEach(writer::addNamedColumns);
+        // A step such as UNION may use a column by its place alone.
+        translation.scans().forEach(writer::addDeliveredColumns);
+        return new PlanKey(writer);
+    }
+
+    /** The ids of the table's columns that the plan depends on. */
+    public Set<Integer> usedColumns(Relation.Table table) {
+        return usedColumns.get(table);
     }
 
     @Override
@@ -51,6 +69,8 @@ public final class PlanKey {
     /** It takes records apart by reflection, so that no component which is added to a step can be forgotten here. */
     private static final class Writer {
         final List<@Nullable Object> tokens = new ArrayList<>();
+        final List<Plan.Scan> scans = new ArrayList<>();
+        final SetMultimap<Relation.Table, Integer> usedColumns = HashMultimap.create();
         private final IdentityHashMap<Object, Again> met = new IdentityHashMap<>();
 
         void add(@Nullable Object part) {
@@ -64,6 +84,10 @@ public final class PlanKey {
             }
             switch (part) {
                 case Slot slot -> addNode(Slot.class, slot.type());
+                case Plan.Scan(Relation.Table table, _, List<Expr> filter) -> {
+                    scans.add((Plan.Scan) part);
+                    addNode(Plan.Scan.class, table.schema(), table.name(), table.primaryKey(), filter);
+                }
                 case CommonTable table ->
                     addNode(CommonTable.class, table.isShared(), table.isRecursive(), table.plan());
                 case Call call -> addNode(call.operation(), call.type(), call.children());
@@ -78,6 +102,26 @@ public final class PlanKey {
                 }
                 case null, default -> tokens.add(part);
             }
+        }
+
+        void addNamedColumns(Plan.Scan scan) {
+            tokens.add(Plan.Scan.class);
+            for (Slot slot : scan.slots()) {
+                if (met.containsKey(slot)) {
+                    add(slot);
+                    addColumn(scan.table(), scan.column(slot));
+                }
+            }
+        }
+
+        void addDeliveredColumns(ScanPlan scan) {
+            tokens.add(ScanPlan.class);
+            scan.outputs().forEach(output -> addColumn(scan.table(), output.column()));
+        }
+
+        private void addColumn(Relation.Table table, Relation.Attribute column) {
+            tokens.add(column);
+            usedColumns.put(table, column.id());
         }
 
         private void addNode(Object head, Object... parts) {

@@ -50,15 +50,15 @@ final class QueryPlan {
     private final List<Function<Rights, Optional<PgException>>> rules;
 
     private final Supplier<Optional<CompiledQuery>> compiled = Suppliers.memoize(this::compile);
-    private final RunSizes sizes = new RunSizes();
+    private final RunSizes sizes;
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
     private volatile @Nullable Rights accepted;
     private volatile Optional<String> partForDuckDb = Optional.empty();
     private volatile boolean brief;
-    private volatile boolean hasRun;
 
-    QueryPlan(String sql, RelationNamespace namespace, Translation translation) {
+    QueryPlan(String sql, RelationNamespace namespace, Translation translation, RunSizes sizes) {
+        this.sizes = sizes;
         this.sql = sql;
         this.namespace = namespace;
         this.translation = translation;
@@ -81,13 +81,13 @@ final class QueryPlan {
     /** See {@link Translator#derived}. */
     QueryPlan derived(Plan.Select select) {
         return new QueryPlan(
-                sql, namespace, Translator.derived(translation, select, table -> namespace.mirrored(table) != null));
+                sql, namespace, Translator.derived(translation, select, table -> namespace.mirrored(table) != null), new RunSizes());
     }
 
     /** See {@link Translator#again}. */
     Optional<QueryPlan> again(PgException failure, int attempts) {
         return Translator.again(translation, failure, attempts, table -> namespace.mirrored(table) != null)
-                .map(longer -> new QueryPlan(sql, namespace, longer));
+                .map(longer -> new QueryPlan(sql, namespace, longer, new RunSizes()));
     }
 
     String sql() {
@@ -185,15 +185,6 @@ final class QueryPlan {
     /** Whether running it twice costs little and changes nothing, going by its last run in any session. */
     boolean isBrief() {
         return brief;
-    }
-
-    /** True once, so that a statement which never recurs costs nothing more. */
-    boolean isFirstRun() {
-        boolean first = !hasRun;
-        if (first) {
-            hasRun = true;
-        }
-        return first;
     }
 
     void noteRun(long nanos) {

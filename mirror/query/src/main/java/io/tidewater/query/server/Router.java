@@ -68,7 +68,7 @@ final class Router {
     }
 
     private Route routeOfManyRows(BoundQuery query) {
-        return query.plan().isFirstRun()
+        return query.plan().sizes().isFirstRun()
                 ? routeOfScan(query)
                 : maintained.formOf(query).<Route>map(Route.Maintained::new).orElseGet(() -> routeOfScan(query));
     }

@@ -47,6 +47,17 @@ final class RunSizes {
     private final AtomicInteger skipped = new AtomicInteger();
     private volatile int gap = FIRST_GAP;
 
+    private volatile boolean hasRun;
+
+    /** True once, so that a statement which never recurs costs nothing more. */
+    boolean isFirstRun() {
+        boolean first = !hasRun;
+        if (first) {
+            hasRun = true;
+        }
+        return first;
+    }
+
     /** Alike for the runs of one tenant whose time windows are of about the same length. */
     static int keyOf(Binding binding, long nowMicros) {
         int key = 0;

@@ -1,5 +1,7 @@
 package io.tidewater.query.server;
 
+import io.tidewater.dialect.Translation;
+import java.util.stream.Stream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -126,6 +128,21 @@ final class Translations {
 
     /** @param characters what it counts as in the cache */
     private record Cached(QueryPlan plan, LiteralOperands literals, int characters) {}
+
+    /** What a statement's plans before and after DDL have in common, if their runs are alike. A clash could only choose a slower route. */
+    private record Lineage(int sqlHash, List<Integer> tableIds, boolean hidesRows) {
+        static Lineage of(Translator.Request request, RelationNamespace namespace, Translation translation) {
+            List<Integer> tableIds = translation.scans().stream()
+                    .flatMap(scan -> Stream.ofNullable(namespace.mirrored(scan.table())))
+                    .map(table -> table.schema().id())
+                    .toList();
+            return new Lineage(request.sql().hashCode(), tableIds, translation.hidesRows());
+        }
+    }
+
+    /** Otherwise after each DDL all large tenants would try the routes that are too small for them at once. */
+    private final Cache<Lineage, RunSizes> sizes =
+            Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     private final Counter made;
     private final Interner<Conventions> knownConventions = Interners.newWeakInterner();
@@ -257,7 +274,8 @@ final class Translations {
         long heldBefore = Work.heldBytes();
         made.increment();
         Translator.Shared shared = Translator.share(request);
-        var plan = new QueryPlan(request.sql(), namespace, shared.translation());
+        RunSizes known = sizes.get(Lineage.of(request, namespace, shared.translation()), _ -> new RunSizes());
+        var plan = new QueryPlan(request.sql(), namespace, shared.translation(), known);
         long texts = (long) request.sql().length() + plan.translation().sql().length();
         return new Cached(
                 plan,

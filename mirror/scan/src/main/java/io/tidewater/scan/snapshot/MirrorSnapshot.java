@@ -269,10 +269,10 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     @Override
-    public Object definition(int tableId) {
+    public Object definition(int tableId, Set<Integer> columnIds) {
         return List.of(
                 caches.loading(),
-                Optional.ofNullable(schemas.byId().get(tableId)),
+                Optional.ofNullable(schemas.byId().get(tableId)).map(table -> table.reducedTo(columnIds)),
                 schemas.copying().contains(tableId));
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.scan.snapshot;
 
+import java.util.Set;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -44,10 +45,10 @@ public interface Snapshot {
     }
 
     /**
-     * Equal for two snapshots only if they come from one loading of the logs, and the table has the same schema in both, and
-     * is being copied in both or neither. The table need not exist.
+     * Equal for two snapshots only if they come from one loading of the logs, and the table has the same key and attributes in both,
+     * defines those columns alike, and is being copied in both or neither. The table need not exist.
      */
-    default Object definition(int tableId) {
+    default Object definition(int tableId, Set<Integer> columnIds) {
         return tables();
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.table.schema;
 
+import java.util.Set;
 import java.util.List;
 import java.util.Optional;
 
@@ -51,6 +52,14 @@ public record TableSchema(
 
     public Optional<Column> column(int columnId) {
         return columns.stream().filter(column -> column.id() == columnId).findFirst();
+    }
+
+    /** Its key and those columns, under version 0, so that DDL on the other columns leaves it equal. */
+    public TableSchema reducedTo(Set<Integer> columnIds) {
+        List<Column> kept = columns.stream()
+                .filter(column -> columnIds.contains(column.id()) || keyColumnIds.contains(column.id()))
+                .toList();
+        return new TableSchema(id, 0, namespace, name, kept, keyColumnIds, attributes);
     }
 
     public boolean hasNameOf(TableSchema other) {
