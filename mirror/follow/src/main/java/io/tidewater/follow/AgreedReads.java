@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import com.google.common.collect.Comparators;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.follow.ConfirmedSnapshot.Served;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * later read of {@code live} is behind it.
  */
 final class AgreedReads {
+    /** A waiting read asks so often whether its node has been cut off. */
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
     private final Follower follower;
     private final ProvenReads byHead;
     private final Agreement agreement;
@@ -181,8 +185,11 @@ final class AgreedReads {
     }
 
     private Agreed await(CompletableFuture<Agreed> round, Patience patience) {
-        if (!Waits.inCrowd(environment, round, patience.cancellation(), patience.limit())) {
-            throw ProvenReads.unproven(keeper.obstacle(), null);
+        for (Duration left = patience.limit(); !round.isDone(); left = left.minus(BETWEEN_LOOKS)) {
+            if (!left.isPositive() || keeper.isCutOff()) {
+                throw ProvenReads.unproven(keeper.obstacle(), null);
+            }
+            var _ = Waits.inCrowd(environment, round, patience.cancellation(), Comparators.min(left, BETWEEN_LOOKS));
         }
         return round.join();
     }

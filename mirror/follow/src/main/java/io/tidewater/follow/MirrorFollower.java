@@ -193,6 +193,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         }
     }
 
+    /** See {@link MembershipKeeper#noteSlow}. */
+    public void noteSlow(boolean slow) {
+        agreeing.orElseThrow().keeper.noteSlow(slow);
+    }
+
     /** See {@link MembershipKeeper#roundWait}. */
     public Duration waitForPeers() {
         return agreeing.orElseThrow().keeper.roundWait();

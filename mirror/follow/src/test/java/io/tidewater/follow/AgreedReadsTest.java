@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import io.tidewater.follow.agree.MembershipKeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -255,6 +256,28 @@ class AgreedReadsTest {
         assertThat(client.begin(Database.LIVE, new ReadOptions(Position.ZERO, null, true, Cancellation.NONE))
                         .confirm())
                 .isTrue();
+    }
+
+    @Test
+    void aNodeThatHasLostItsMembersSoonRefusesWithoutWaiting() {
+        publish();
+        MirrorFollower member = start("a", true);
+        MirrorFollower client = start("b", false);
+        assertThat(client.waitForPeers()).isZero();
+        reachable.remove("a");
+        for (int i = 0; i < 70; i++) {
+            client.pulse();
+            environment.sleep(MembershipKeeper.PULSE);
+        }
+        long before = environment.nanoTime();
+
+        assertFails(Reason.UNAVAILABLE, client, ReadOptions.DEFAULT);
+
+        assertThat(environment.nanoTime()).isEqualTo(before);
+        assertThat(client.waitForPeers()).isGreaterThan(Duration.ofSeconds(1));
+        reachable.put("a", member);
+        client.pulse();
+        assertThat(position(client)).isEqualTo(1);
     }
 
     @Test

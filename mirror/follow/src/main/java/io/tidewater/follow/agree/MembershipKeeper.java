@@ -49,6 +49,9 @@ public final class MembershipKeeper {
      */
     private static final int PULSES_FOR_A_FIRST_CALL = 150;
 
+    /** A node that can do nothing about a silence of this length stops making its clients wait. */
+    private static final int PULSES_TO_GIVE_UP = 60;
+
     /** An idle client asks the members for new entries only at every so many pulses. */
     private static final int CLIENT_PULSES = 5;
 
@@ -84,6 +87,8 @@ public final class MembershipKeeper {
     private volatile boolean foundSeatsFull;
     private volatile CompletableFuture<Void> wake = new CompletableFuture<>();
     private volatile boolean hasLooked;
+    private volatile boolean isCutOff;
+    private volatile boolean isSlow;
     private long lookedNanos;
     private long joinedNanos;
     private long seatedNanos;
@@ -123,10 +128,10 @@ public final class MembershipKeeper {
         Membership now = agreement.membership();
         boolean roundIsDue =
                 pulses % CLIENT_PULSES == 0 || (now.has(self) && !now.watched()) || !agreement.hasAgreedUnder(now);
-        if (agreement
-                .pulse(roundIsDue)
-                .filter(stall -> stall.pulses() >= PULSES_TO_REMOVE)
-                .isPresent()) {
+        Optional<Stall> stall = agreement.pulse(roundIsDue).filter(found -> found.pulses() >= PULSES_TO_REMOVE);
+        isCutOff = stall.filter(found -> found.pulses() >= PULSES_TO_GIVE_UP && !canGoOnWithoutSilent(found)).isPresent()
+                && agreement.hasAgreedUnder(now);
+        if (stall.isPresent()) {
             wake.complete(null);
         }
     }
@@ -229,6 +234,16 @@ public final class MembershipKeeper {
         return pauseBeforeJoining.compareTo(PAUSE_OF_AN_OUTCAST) >= 0;
     }
 
+    /** Whether it has lost the members that it used to reach, and cannot go on without them. */
+    public boolean isCutOff() {
+        return isCutOff && isStalled();
+    }
+
+    /** A slow node takes no free seat, since rounds might have to wait for it. */
+    public void noteSlow(boolean slow) {
+        isSlow = slow;
+    }
+
     public boolean isStalled() {
         return !agreement.membership().isVacant() && agreement.nanosSinceAgreed() > TROUBLE.toNanos();
     }
@@ -248,12 +263,20 @@ public final class MembershipKeeper {
         if (stall == null || stall.silent().isEmpty() || stall.silent().contains(self)) {
             return "the store does not answer";
         }
-        if (stall.membership().isReplaceableBy(self) || stall.membership().mayLose(stall.silent(), stall.ended())) {
+        if (canGoOnWithoutSilent(stall)) {
             return "%s does not answer, and has not been left out, which takes the store".formatted(stall.silent());
         }
         boolean reachesNone = stall.silent().containsAll(stall.membership().settled());
         return "it reaches %s of the query nodes that order reads. Start or reconnect %s. If they have all stopped for good, run `tidewater forget-query-nodes`"
                 .formatted(reachesNone ? "none" : "too few", stall.silent());
+    }
+
+    private boolean canGoOnWithoutSilent(Stall stall) {
+        Membership stalled = stall.membership();
+        return stalled.isVacant()
+                || stalled.isReplaceableBy(self)
+                || stalled.isOver(stall.ended())
+                || stalled.mayLose(stall.silent(), stall.ended());
     }
 
     private boolean isStarting() {
@@ -319,9 +342,9 @@ public final class MembershipKeeper {
             return Optional.empty();
         }
         long time = environment.nanoTime();
-        boolean hasPaused = time - joinedNanos >= pauseBeforeJoining.toNanos();
+        boolean mayJoin = !isSlow && time - joinedNanos >= pauseBeforeJoining.toNanos();
         if (now.isVacant()) {
-            return hasPaused ? Optional.of(now.foundedBy(self, mayBeReplaced.getAsBoolean())) : Optional.empty();
+            return mayJoin ? Optional.of(now.foundedBy(self, mayBeReplaced.getAsBoolean())) : Optional.empty();
         }
         if (!agreement.hasAgreedUnder(now) || !now.outgoing().isEmpty()) {
             return Optional.empty();
@@ -340,7 +363,7 @@ public final class MembershipKeeper {
                 && (hasSettled
                         ? time - seatedNanos < SEAT_KEPT.toNanos() / 2
                         : time - seatsFullNanos < SEAT_KEPT.toNanos());
-        if (holdsBack || !hasPaused) {
+        if (holdsBack || !mayJoin) {
             return Optional.empty();
         }
         if (now.members().size() < Membership.QUORUM) {

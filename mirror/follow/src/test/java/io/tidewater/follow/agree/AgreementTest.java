@@ -217,6 +217,62 @@ class AgreementTest {
     }
 
     @Test
+    void threeThatAreLeftOfFiveForgetTheOthersOnlyOnceEachKnowsEveryRead() {
+        List<Node> nodes = cluster(5);
+        nodes.subList(0, 2).forEach(node -> deaf.add(node.agreement.self()));
+        nodes.get(2).learn(7);
+        assertThat(nodes.get(2).floor()).isEqualTo(7);
+        deaf.clear();
+        Agreement first = nodes.getFirst().agreement;
+        first.adopt(withoutLastTwo(first.membership()));
+
+        while (!first.basis().outgoing().isEmpty()) {
+            assertThat(first.ask().join().floors()).containsExactly(7L);
+        }
+
+        assertThat(nodes.get(1).tail.mark()).isEqualTo(7);
+    }
+
+    @Test
+    void oneDeathDoesNotEndThreeMembersWhileTwoOutgoingMayGoOnWithTheRest() {
+        Membership three = withoutLastTwo(cluster(5).getFirst().agreement.membership());
+        List<Member> dead = three.settled().subList(0, 1);
+
+        assertThat(three.isOver(dead)).isFalse();
+        assertThat(three.established().isOver(dead)).isTrue();
+    }
+
+    @Test
+    void nobodyTakesASeatBeforeTheMembershipIsEstablished() {
+        Node client = cluster(6).getLast();
+        client.agreement.adopt(withoutLastTwo(client.agreement.membership()));
+        environment.sleep(Duration.ofMinutes(1));
+        List<Integer> members = new ArrayList<>();
+
+        for (int round = 0; round < 2; round++) {
+            assertThat(client.agreement.ask()).isCompleted();
+            client.keeper.keep();
+            members.add(client.agreement.membership().members().size());
+        }
+
+        assertThat(members).containsExactly(3, 4);
+    }
+
+    @Test
+    void aSlowNodeTakesNoSeatUntilItIsWell() {
+        var _ = cluster(2);
+        Node slow = node("slow", true);
+        slow.keeper.noteSlow(true);
+        slow.run(10);
+        assertThat(slow.keeper.isClient()).isTrue();
+
+        slow.keeper.noteSlow(false);
+        slow.run(10);
+
+        assertThat(slow.agreement.membership().settled()).hasSize(3);
+    }
+
+    @Test
     void allFiveMembersMayStopAtOnce() {
         List<Node> nodes = cluster(5);
         nodes.forEach(node -> deaf.add(node.agreement.self()));
@@ -499,6 +555,10 @@ class AgreementTest {
                 IntStream.range(0, size).mapToObj(i -> settled("node-" + i)).toList();
         nodes.forEach(node -> node.run(10));
         return nodes;
+    }
+
+    private Membership withoutLastTwo(Membership five) {
+        return new MembershipLog(store, environment).propose(five.without(five.settled().subList(3, 5), true));
     }
 
     private Node successorOf(Node dead) {

@@ -36,6 +36,7 @@ public final class Shedding implements AutoCloseable {
 
     private final Environment environment;
     private final PgServer server;
+    private final MirrorFollower mirror;
     private final QueryPeers peers;
     private final Supplier<NodeReport> otherwise;
     private volatile Set<Symptom> onLeaveFor = Set.of();
@@ -46,6 +47,7 @@ public final class Shedding implements AutoCloseable {
             NodeContext context, PgServer server, MirrorFollower mirror, QueryPeers peers, Supplier<NodeReport> otherwise) {
         this.otherwise = otherwise;
         this.server = server;
+        this.mirror = mirror;
         this.peers = peers;
         environment = context.environment();
         var leave = new SickLeave(context.self().name(), peers);
@@ -95,6 +97,7 @@ public final class Shedding implements AutoCloseable {
             }
             Set<Symptom> cause = leave.tick(symptoms, !stopping && otherwise.get().serving());
             onLeaveFor = cause;
+            mirror.noteSlow(!cause.isEmpty());
             ticksOnLeave = cause.isEmpty() ? 0 : ticksOnLeave + 1;
             if (ticksOnLeave == 0) {
                 server.admitClients();

@@ -1,5 +1,6 @@
 package io.tidewater.cluster.faults;
 
+import org.postgresql.PGConnection;
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -160,6 +161,20 @@ class AgreementIT {
             } finally {
                 cluster.local().freeze("query-1", false);
             }
+        }
+    }
+
+    @Test
+    void aNodeThatStopsTellsItsIdleClientsWhy() throws SQLException {
+        try (Connection idle = connect("query-1")) {
+            cluster.awaitStatus(status -> status.nodes().stream()
+                    .filter(node -> node.name().equals("query-1"))
+                    .allMatch(node -> node.gauges().getOrDefault("peers_serving", 0).intValue() == 1));
+
+            cluster.local().stop("query-1");
+
+            assertThatThrownBy(() -> idle.unwrap(PGConnection.class).getNotifications(0))
+                    .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P01"));
         }
     }
 
