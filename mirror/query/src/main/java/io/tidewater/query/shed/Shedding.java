@@ -75,13 +75,11 @@ public final class Shedding implements AutoCloseable {
         return new NodeReport(own.serving() && cause.isEmpty() && !stopping, own.leader(), problems);
     }
 
-    /** Lets running statements and transactions finish, for a while, if their clients have another node to go on with. */
+    /** Lets running statements and transactions finish, for a while. */
     @Override
     public void close() {
         stopping = true;
-        if (peers.connected().stream().anyMatch(peer -> peer.standing().serving())) {
-            server.drain(DRAIN);
-        }
+        server.drain(DRAIN);
     }
 
     private void run(SickLeave leave, SymptomWatch watch) {

@@ -167,10 +167,6 @@ class AgreementIT {
     @Test
     void aNodeThatStopsTellsItsIdleClientsWhy() throws SQLException {
         try (Connection idle = connect("query-1")) {
-            cluster.awaitStatus(status -> status.nodes().stream()
-                    .filter(node -> node.name().equals("query-1"))
-                    .allMatch(node -> node.gauges().getOrDefault("peers_serving", 0).intValue() == 1));
-
             cluster.local().stop("query-1");
 
             assertThatThrownBy(() -> idle.unwrap(PGConnection.class).getNotifications(0))
