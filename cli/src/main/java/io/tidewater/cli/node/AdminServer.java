@@ -1,6 +1,5 @@
 package io.tidewater.cli.node;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -150,10 +150,7 @@ final class AdminServer {
                 + problems.stream().map(problem -> problem + "\n").collect(Collectors.joining());
         // At a 404 HAProxy sends no new connections, and leaves the others open.
         int unready = isDraining.getAsBoolean() ? HttpURLConnection.HTTP_NOT_FOUND : HttpURLConnection.HTTP_UNAVAILABLE;
-        return new Reply(
-                report.serving() ? HttpURLConnection.HTTP_OK : unready,
-                TEXT,
-                body.getBytes(UTF_8));
+        return new Reply(report.serving() ? HttpURLConnection.HTTP_OK : unready, TEXT, body.getBytes(UTF_8));
     }
 
     private static Reply resource(String name, String contentType) throws IOException {

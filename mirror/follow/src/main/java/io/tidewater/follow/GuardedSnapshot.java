@@ -1,6 +1,5 @@
 package io.tidewater.follow;
 
-import java.util.Set;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
@@ -16,6 +15,7 @@ import io.tidewater.table.state.TableState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A snapshot whose scans stop once the guard throws. */
 record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements Snapshot {

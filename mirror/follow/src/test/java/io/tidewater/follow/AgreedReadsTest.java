@@ -1,12 +1,12 @@
 package io.tidewater.follow;
 
-import io.tidewater.follow.agree.MembershipKeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Position;
 import io.tidewater.follow.agree.Member;
 import io.tidewater.follow.agree.Membership;
+import io.tidewater.follow.agree.MembershipKeeper;
 import io.tidewater.follow.agree.MembershipLog;
 import io.tidewater.follow.agree.Note;
 import io.tidewater.follow.agree.Peers;

@@ -1,10 +1,10 @@
 package io.tidewater.maintained;
 
-import java.util.SortedMap;
-import java.util.Set;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
 
 /** The columns that a statement reads, as they were defined when it was translated. DDL on other columns leaves them equal. */
 final class Definitions {
@@ -35,7 +35,9 @@ final class Definitions {
     }
 
     private List<Object> in(Snapshot snapshot) {
-        return columnIds.entrySet().stream().map(table -> snapshot.definition(table.getKey(), table.getValue())).toList();
+        return columnIds.entrySet().stream()
+                .map(table -> snapshot.definition(table.getKey(), table.getValue()))
+                .toList();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.tidewater.objects;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
@@ -11,6 +9,8 @@ import io.tidewater.base.Outage;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

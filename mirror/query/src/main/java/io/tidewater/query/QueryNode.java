@@ -1,6 +1,5 @@
 package io.tidewater.query;
 
-import io.tidewater.query.shed.Shedding;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
@@ -28,6 +27,7 @@ import io.tidewater.query.server.CancelRelay;
 import io.tidewater.query.server.DescriptionWait;
 import io.tidewater.query.server.QueryBackend;
 import io.tidewater.query.server.Users;
+import io.tidewater.query.shed.Shedding;
 import io.tidewater.query.warm.WarmUp;
 import io.tidewater.scan.ReadException;
 import io.tidewater.table.access.AccessStore;

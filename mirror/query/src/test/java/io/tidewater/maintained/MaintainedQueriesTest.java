@@ -297,8 +297,11 @@ class MaintainedQueriesTest {
         history.renameColumnOfOrders("extra1", "account");
         follower.step();
 
-        Eventually.until("it is dropped", () -> node.shapes.reports().stream()
-                .noneMatch(report -> report.id() == old && report.state().equals("maintained")));
+        Eventually.until(
+                "it is dropped",
+                () -> node.shapes.reports().stream()
+                        .noneMatch(
+                                report -> report.id() == old && report.state().equals("maintained")));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.tidewater.consensus;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,7 +72,8 @@ public final class GroupClient implements AutoCloseable {
      * unless a majority is sure of the answer.
      */
     public CompletableFuture<byte[]> recall(byte[] request, Duration timeout) {
-        int place = members.indexOf(leader.member()) + ThreadLocalRandom.current().nextInt(1, Math.max(2, members.size()));
+        int place =
+                members.indexOf(leader.member()) + ThreadLocalRandom.current().nextInt(1, Math.max(2, members.size()));
         return channels.call(members.get(place % members.size()), PeerRpc.RECALL, request, timeout);
     }
 

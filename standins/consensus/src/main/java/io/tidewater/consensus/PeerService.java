@@ -22,7 +22,11 @@ final class PeerService {
     private final Recall recall;
 
     PeerService(
-            StateMachine machine, MachineAdapter adapter, Supplier<PeerStatus> status, Supplier<Standing> standing, Recall recall) {
+            StateMachine machine,
+            MachineAdapter adapter,
+            Supplier<PeerStatus> status,
+            Supplier<Standing> standing,
+            Recall recall) {
         this.recall = recall;
         this.standing = standing;
         this.machine = machine;
@@ -66,7 +70,8 @@ final class PeerService {
             case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);
             case QUERY -> query(leadership(), request);
             case RECALL -> recall.byMajority(request);
-            case RECALL_ALONE -> CompletableFuture.completedFuture(recall.local().recall(request));
+            case RECALL_ALONE ->
+                CompletableFuture.completedFuture(recall.local().recall(request));
         };
     }
 

@@ -60,12 +60,15 @@ final class QuorumCheck {
 
     /** A peer counts once it has an entry of this term: one that an accepted loss left out restarts before that. */
     CompletableFuture<Boolean> witnesses() {
-        return majority(config, peers::standing, peer -> peer.witness() && peer.status().log().term() == term);
+        return majority(
+                config,
+                peers::standing,
+                peer -> peer.witness() && peer.status().log().term() == term);
     }
 
     /** Whether enough peers give the wanted answer to make a majority with this member. It waits for no others. */
-    static <T> CompletableFuture<Boolean> majority(GroupConfig config,
-            Function<NodeSpec, CompletableFuture<T>> question, Predicate<T> wanted) {
+    static <T> CompletableFuture<Boolean> majority(
+            GroupConfig config, Function<NodeSpec, CompletableFuture<T>> question, Predicate<T> wanted) {
         if (config.majority() == 1) {
             return CompletableFuture.completedFuture(true);
         }

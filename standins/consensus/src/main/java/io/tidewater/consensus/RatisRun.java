@@ -1,11 +1,11 @@
 package io.tidewater.consensus;
 
-import java.util.ArrayList;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +99,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.admission = new Admission(config, peers, incarnations, this);
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), true));
-        var service = new PeerService(machine, adapter, this::status, this::standing, new Recall(config, peers, this::recall)).definition(config.group());
+        var service = new PeerService(
+                        machine, adapter, this::status, this::standing, new Recall(config, peers, this::recall))
+                .definition(config.group());
         var gate = new AdmissionGate(PeerRpc.service(config.group()), admission);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,

@@ -19,7 +19,11 @@ record Recall(GroupConfig config, PeerChannels peers, Local local) {
         byte[] own = local.recall(request);
         return QuorumCheck.majority(
                         config,
-                        peer -> peers.call(peer, PeerRpc.RECALL_ALONE, request, config.group().electionTimeout()),
+                        peer -> peers.call(
+                                peer,
+                                PeerRpc.RECALL_ALONE,
+                                request,
+                                config.group().electionTimeout()),
                         theirs -> Arrays.equals(theirs, own))
                 .thenCompose(agrees -> agrees
                         ? CompletableFuture.completedFuture(own)

@@ -1,9 +1,9 @@
 package io.tidewater.consensus;
 
-import java.util.Optional;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.tidewater.consensus;
 
-import java.util.concurrent.CompletableFuture;
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
@@ -148,10 +148,16 @@ class ReplicaTest {
             network.isolate(group.name(behind));
             group.write(2);
             int current = group.after(behind, 1);
-            until("a majority has applied both", () -> recall(channels, group, current).isPresent());
+            until(
+                    "a majority has applied both",
+                    () -> recall(channels, group, current).isPresent());
 
             network.partAll();
-            until("nobody leads", () -> group.running().allMatch(member -> group.replicas[member].leadership().isEmpty()));
+            until(
+                    "nobody leads",
+                    () -> group.running()
+                            .allMatch(member ->
+                                    group.replicas[member].leadership().isEmpty()));
 
             until("it is recalled", () -> recall(channels, group, current).equals(Optional.of("2")));
             assertThat(recall(channels, group, behind)).isEmpty();
@@ -173,7 +179,8 @@ class ReplicaTest {
             try {
                 committed.join();
 
-                assertThat(group.running()).allMatch(member -> recall(channels, group, member).isEmpty());
+                assertThat(group.running())
+                        .allMatch(member -> recall(channels, group, member).isEmpty());
             } finally {
                 mayApply.complete(null);
                 write.join();

@@ -1,19 +1,19 @@
 package io.tidewater.dialect.plan;
 
-import io.tidewater.dialect.Translation;
-import io.tidewater.dialect.ScanPlan;
-import io.tidewater.dialect.Relation;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.HashMultimap;
-import java.util.Set;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.value.Footprint;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +84,10 @@ public final class PlanKey {
             }
             switch (part) {
                 case Slot slot -> addNode(Slot.class, slot.type());
-                case Plan.Scan(Relation.Table table, _, List<Expr> filter) -> {
-                    scans.add((Plan.Scan) part);
-                    addNode(Plan.Scan.class, table.schema(), table.name(), table.primaryKey(), filter);
+                case Plan.Scan scan -> {
+                    scans.add(scan);
+                    Relation.Table table = scan.table();
+                    addNode(Plan.Scan.class, table.schema(), table.name(), table.primaryKey(), scan.filter());
                 }
                 case CommonTable table ->
                     addNode(CommonTable.class, table.isShared(), table.isRecursive(), table.plan());

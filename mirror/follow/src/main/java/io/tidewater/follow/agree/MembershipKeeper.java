@@ -129,7 +129,8 @@ public final class MembershipKeeper {
         boolean roundIsDue =
                 pulses % CLIENT_PULSES == 0 || (now.has(self) && !now.watched()) || !agreement.hasAgreedUnder(now);
         Optional<Stall> stall = agreement.pulse(roundIsDue).filter(found -> found.pulses() >= PULSES_TO_REMOVE);
-        isCutOff = stall.filter(found -> found.pulses() >= PULSES_TO_GIVE_UP && !canGoOnWithoutSilent(found)).isPresent()
+        isCutOff = stall.filter(found -> found.pulses() >= PULSES_TO_GIVE_UP && !canGoOnWithoutSilent(found))
+                        .isPresent()
                 && agreement.hasAgreedUnder(now);
         if (stall.isPresent()) {
             wake.complete(null);
@@ -252,7 +253,8 @@ public final class MembershipKeeper {
     public Duration roundWait() {
         return agreement
                 .stall()
-                .filter(stall -> stall.membership().members().size() != 2 || !stall.membership().has(self))
+                .filter(stall -> stall.membership().members().size() != 2
+                        || !stall.membership().has(self))
                 .map(stall -> PULSE.multipliedBy(stall.pulses()))
                 .orElse(Duration.ZERO);
     }

@@ -558,7 +558,8 @@ class AgreementTest {
     }
 
     private Membership withoutLastTwo(Membership five) {
-        return new MembershipLog(store, environment).propose(five.without(five.settled().subList(3, 5), true));
+        return new MembershipLog(store, environment)
+                .propose(five.without(five.settled().subList(3, 5), true));
     }
 
     private Node successorOf(Node dead) {

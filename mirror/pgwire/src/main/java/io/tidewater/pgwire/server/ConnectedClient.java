@@ -1,19 +1,19 @@
 package io.tidewater.pgwire.server;
 
-import java.io.IOException;
-import java.util.function.Supplier;
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.settings.SessionSettings;
+import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +58,7 @@ final class ConnectedClient implements Client {
             MessageReader in,
             MessageWriter out,
             Runnable watchDeadlines,
- Supplier<Optional<PgException>> dismissal) {
+            Supplier<Optional<PgException>> dismissal) {
         this.dismissal = dismissal;
         this.watchDeadlines = watchDeadlines;
         this.startup = startup;

@@ -134,7 +134,8 @@ final class Connection {
         Optional<PgException> dismissal = server.dismissal();
         if (dismissal.isPresent()) {
             // Only this code makes libpq try its next host.
-            throw new FatalException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(dismissal.get().getMessage()));
+            throw new FatalException(
+                    SqlState.CANNOT_CONNECT_NOW, String.valueOf(dismissal.get().getMessage()));
         }
         authenticate(startup.user(), in, out);
         if (!server.sessionSlots.tryAcquire()) {
@@ -173,8 +174,8 @@ final class Connection {
 
     private void converse(StartupPacket startup, MessageReader in, MessageWriter out) throws IOException {
         var settings = new SessionSettings(server.backend.settings(), startup.settings());
-        var connected =
-                new ConnectedClient(startup, processId, socket, settings, in, out, () -> server.watched.add(this), server::dismissal);
+        var connected = new ConnectedClient(
+                startup, processId, socket, settings, in, out, () -> server.watched.add(this), server::dismissal);
         try (Session session = server.backend.open(connected)) {
             var conversation = new Conversation(connected, session, in, out);
             client = connected;

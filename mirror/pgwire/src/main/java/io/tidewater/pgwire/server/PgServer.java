@@ -1,14 +1,10 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.pgsql.PgException;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -17,6 +13,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +22,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,7 +126,8 @@ public final class PgServer implements AutoCloseable {
     /** Why sessions must end, if they must. */
     Optional<PgException> dismissal() {
         return listener.isClosed()
-                ? Optional.of(new PgException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the server is stopping"))
+                ? Optional.of(new PgException(
+                        SqlState.ADMIN_SHUTDOWN, "terminating connection because the server is stopping"))
                 : Optional.ofNullable(dismissal);
     }
 

@@ -1,13 +1,11 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.pgsql.PgException;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Programs;
 import java.io.StringReader;
@@ -25,12 +23,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -112,7 +112,8 @@ class PgServerTest {
 
             server.dismissClients(new PgException(SqlState.CANNOT_CONNECT_NOW, "go elsewhere"));
 
-            Eventually.until("the idle session has ended", () -> server.clients().size() == 1);
+            Eventually.until(
+                    "the idle session has ended", () -> server.clients().size() == 1);
             assertThat(idle.isValid(30)).isFalse();
             assertFails("57P03", () -> connect(""));
             run(busy, "table");
@@ -147,9 +148,11 @@ class PgServerTest {
                 Connection busy = connect("")) {
             run(busy, "BEGIN");
 
-            var drained = CompletableFuture.runAsync(() -> server.drain(Duration.ofDays(1)), Thread::startVirtualThread);
+            var drained =
+                    CompletableFuture.runAsync(() -> server.drain(Duration.ofDays(1)), Thread::startVirtualThread);
 
-            Eventually.until("the idle session has ended", () -> server.clients().size() == 1);
+            Eventually.until(
+                    "the idle session has ended", () -> server.clients().size() == 1);
             run(busy, "table");
             assertThat(drained).isNotDone();
             run(busy, "COMMIT");

@@ -81,7 +81,10 @@ final class QueryPlan {
     /** See {@link Translator#derived}. */
     QueryPlan derived(Plan.Select select) {
         return new QueryPlan(
-                sql, namespace, Translator.derived(translation, select, table -> namespace.mirrored(table) != null), new RunSizes());
+                sql,
+                namespace,
+                Translator.derived(translation, select, table -> namespace.mirrored(table) != null),
+                new RunSizes());
     }
 
     /** See {@link Translator#again}. */

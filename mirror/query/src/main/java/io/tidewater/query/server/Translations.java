@@ -1,7 +1,5 @@
 package io.tidewater.query.server;
 
-import io.tidewater.dialect.Translation;
-import java.util.stream.Stream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -14,6 +12,7 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
+import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.function.LiteralOperands;
 import io.tidewater.dialect.literal.Template;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates each statement once for all sessions that give it the same meaning. */

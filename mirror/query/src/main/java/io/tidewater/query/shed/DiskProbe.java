@@ -47,7 +47,8 @@ final class DiskProbe implements AutoCloseable {
 
     private void run(Path path) {
         ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
-        try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE, DELETE_ON_CLOSE, ExtendedOpenOption.DIRECT)) {
+        try (FileChannel file =
+                FileChannel.open(path, CREATE, READ, WRITE, DELETE_ON_CLOSE, ExtendedOpenOption.DIRECT)) {
             while (true) {
                 due.acquire();
                 due.drainPermits();

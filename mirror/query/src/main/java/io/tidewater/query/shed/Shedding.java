@@ -1,19 +1,18 @@
 package io.tidewater.query.shed;
 
-import io.tidewater.base.NodeReport;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.follow.MirrorFollower;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.PgServer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -44,7 +43,11 @@ public final class Shedding implements AutoCloseable {
 
     /** @param otherwise the node's report, but for shedding */
     public Shedding(
-            NodeContext context, PgServer server, MirrorFollower mirror, QueryPeers peers, Supplier<NodeReport> otherwise) {
+            NodeContext context,
+            PgServer server,
+            MirrorFollower mirror,
+            QueryPeers peers,
+            Supplier<NodeReport> otherwise) {
         this.otherwise = otherwise;
         this.server = server;
         this.mirror = mirror;
@@ -93,7 +96,8 @@ public final class Shedding implements AutoCloseable {
             if (leave.isWell()) {
                 slowSinceNanos = environment.nanoTime();
             }
-            Set<Symptom> cause = leave.tick(symptoms, !stopping && otherwise.get().serving());
+            Set<Symptom> cause =
+                    leave.tick(symptoms, !stopping && otherwise.get().serving());
             onLeaveFor = cause;
             mirror.noteSlow(!cause.isEmpty());
             ticksOnLeave = cause.isEmpty() ? 0 : ticksOnLeave + 1;

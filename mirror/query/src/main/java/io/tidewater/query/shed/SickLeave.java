@@ -55,7 +55,8 @@ final class SickLeave {
     SickLeave(String name, QueryPeers peers) {
         this.name = name.getBytes(UTF_8);
         this.peers = peers;
-        peers.offer(COVER, Runnable::run, call -> new byte[] {(byte) (covers(new String(call.request(), UTF_8)) ? 1 : 0)});
+        peers.offer(COVER, Runnable::run, call ->
+                new byte[] {(byte) (covers(new String(call.request(), UTF_8)) ? 1 : 0)});
     }
 
     /**

@@ -79,7 +79,8 @@ final class SymptomWatch {
     }
 
     private Duration collecting() {
-        return Duration.ofMillis(
-                collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum());
+        return Duration.ofMillis(collectors.stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum());
     }
 }

@@ -128,7 +128,9 @@ class SickLeaveTest {
         List<Node> onLeave = new ArrayList<>();
         for (int i = 0; i < ticks; i++) {
             for (Node node : nodes) {
-                if (!node.leave.tick(node.slow ? Set.of(Symptom.DISK) : Set.of(), node.serving).isEmpty()) {
+                if (!node.leave
+                        .tick(node.slow ? Set.of(Symptom.DISK) : Set.of(), node.serving)
+                        .isEmpty()) {
                     onLeave.add(node);
                 }
             }
@@ -139,7 +141,10 @@ class SickLeaveTest {
     private final class Node implements QueryPeer, QueryPeers {
         final String name;
         final SickLeave leave;
-        @Nullable Function<IncomingCall, byte[]> handler;
+
+        @Nullable
+        Function<IncomingCall, byte[]> handler;
+
         boolean slow;
         boolean serving = true;
         boolean answers = true;

@@ -1,6 +1,5 @@
 package io.tidewater.scan.snapshot;
 
-import java.util.Set;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -14,6 +13,7 @@ import io.tidewater.table.state.TableState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** All tables at one position. It never changes, any thread may use it, and it needs no closing. */
 public interface Snapshot {

@@ -1,8 +1,8 @@
 package io.tidewater.table.schema;
 
-import java.util.Set;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A table's shape at one position.

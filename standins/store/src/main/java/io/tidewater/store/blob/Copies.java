@@ -1,7 +1,6 @@
 package io.tidewater.store.blob;
 
 import com.google.common.collect.Maps;
-import java.util.Comparator;
 import io.tidewater.store.namespace.BlobId;
 import io.tidewater.store.namespace.Membership;
 import io.tidewater.store.namespace.Run;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

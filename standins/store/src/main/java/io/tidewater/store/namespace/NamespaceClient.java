@@ -1,7 +1,7 @@
 package io.tidewater.store.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.concurrent.CompletableFuture;
+
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The namespace as any node sees it. A call that fails may still take effect. */

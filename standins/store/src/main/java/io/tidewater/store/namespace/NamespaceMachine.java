@@ -1,7 +1,7 @@
 package io.tidewater.store.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Optional;
+
 import io.tidewater.base.Json;
 import io.tidewater.consensus.DamagedSnapshotException;
 import io.tidewater.consensus.Entry;
@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;

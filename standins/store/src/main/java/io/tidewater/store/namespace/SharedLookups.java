@@ -1,6 +1,5 @@
 package io.tidewater.store.namespace;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /**
  * Lets concurrent lookups share one call to the leader. A batch takes no key once it has been sent, so each answer is

@@ -1,12 +1,12 @@
 package io.tidewater.store.namespace;
 
-import io.tidewater.consensus.Entry;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Json;
+import io.tidewater.consensus.Entry;
 import io.tidewater.store.namespace.Outcome.Verdict;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -41,8 +41,10 @@ class NamespaceTest {
 
         assertThat(voter.recall(key, List.of(logged(new Command.Put(upload("b"), true, null)))))
                 .contains(Codec.encode(object));
-        assertThat(voter.recall(key, List.of(logged(new Command.Put(upload("a"), false, null))))).isEmpty();
-        assertThat(voter.recall(key, List.of(logged(new Command.Delete("a", object.blob()))))).isEmpty();
+        assertThat(voter.recall(key, List.of(logged(new Command.Put(upload("a"), false, null)))))
+                .isEmpty();
+        assertThat(voter.recall(key, List.of(logged(new Command.Delete("a", object.blob())))))
+                .isEmpty();
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.tidewater.store.namespace;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,13 +28,15 @@ class SharedLookupsTest {
     @Test
     void noLookupIsAnsweredByACallThatBeganBeforeIt() {
         var calls = new AtomicInteger();
-        var lookups = new SharedLookups(keys -> {
-            int call = calls.incrementAndGet();
-            Environment.SYSTEM.sleep(Duration.ofMillis(2));
-            return keys.stream()
-                    .collect(Collectors.toMap(
-                            key -> key, key -> new StoredObject(key, BlobId.FIRST, call, "", 0, List.of(), 0)));
-        }, _ -> CompletableFuture.failedFuture(new IOException("Unsure")));
+        var lookups = new SharedLookups(
+                keys -> {
+                    int call = calls.incrementAndGet();
+                    Environment.SYSTEM.sleep(Duration.ofMillis(2));
+                    return keys.stream()
+                            .collect(Collectors.toMap(
+                                    key -> key, key -> new StoredObject(key, BlobId.FIRST, call, "", 0, List.of(), 0)));
+                },
+                _ -> CompletableFuture.failedFuture(new IOException("Unsure")));
         Environment.SYSTEM.inParallel(IntStream.range(0, 32).boxed().toList(), client -> {
             for (int i = 0; i < 50; i++) {
                 int begun = calls.get();
