@@ -2,10 +2,9 @@ package io.tidewater.query.shed;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes and reads one block past the page cache. An idle node does so too, and thus knows if it shares a slow disk with a busy one. */
+/** Writes one block through to the disk. An idle node does so too, and thus knows if it shares a slow disk with a busy one. */
 final class DiskProbe implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final int BLOCK_BYTES = 4096;
@@ -47,17 +46,15 @@ final class DiskProbe implements AutoCloseable {
 
     private void run(Path path) {
         ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
-        try (FileChannel file =
-                FileChannel.open(path, CREATE, READ, WRITE, DELETE_ON_CLOSE, ExtendedOpenOption.DIRECT)) {
+        try (FileChannel file = FileChannel.open(path, CREATE, WRITE, DSYNC, DELETE_ON_CLOSE)) {
             while (true) {
                 due.acquire();
                 due.drainPermits();
                 begunNanos = System.nanoTime();
                 file.write(block.clear(), 0);
-                file.read(block.clear(), 0);
                 begunNanos = null;
             }
-        } catch (IOException | UnsupportedOperationException e) {
+        } catch (IOException e) {
             LOG.info("This node will not notice if its disk is slow: {}", e.toString());
         } catch (InterruptedException _) {
             // The node is stopping.
