@@ -30,6 +30,8 @@ public final class Gauges {
     public static final String QUERY_P99_SECONDS = "query_p99_seconds";
     /** Query node: the process id of its worker for heavy queries. */
     public static final String WORKER_PID = "worker_process_id";
+    /** Query node: how many of its tenants it has yet to load ahead. */
+    public static final String TENANTS_TO_LOAD = "tenants_to_load";
     /** Store leader: objects in the bucket. */
     public static final String STORE_OBJECTS = "store_objects";
     /** Store leader: bytes in the bucket, each counted once. */

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * The run's queries with other parameters, so that the mirror can build what it would for a user. Nothing is written
  * meanwhile, so it may last as long as that takes without filling the source's disk.
  *
- * <p>With the portal it ends early, once the indexes have been complete for a while.
+ * <p>With the portal it ends early, once the indexes have been complete for a while, and the query nodes have loaded their tenants.
  *
  * @param indexedAfterSeconds when the indexes last changed
  * @param bytesWritten to the store, by all nodes
@@ -72,13 +72,22 @@ record Training(
         portal.ifPresent(visitors -> visitors.begin(start, RowClock.stoppedAt(facts.historyEnd())));
         var indexes = new Indexes(false, "");
         long changed = start;
-        while (Micros.now() < end && !(portal.isPresent() && indexes.areComplete && Micros.now() > changed + SETTLED)) {
+        boolean isDone = false;
+        while (Micros.now() < end && !isDone) {
             Micros.sleepUntil(Math.min(end, Micros.now() + Micros.of(PROGRESS)));
             Indexes before = indexes;
             indexes = Indexes.of(cluster);
             changed = indexes.equals(before) ? changed : Micros.now();
             System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes.description);
-            portal.ifPresent(_ -> System.out.println("        " + visits.progress(PROGRESS)));
+            if (portal.isPresent()) {
+                long toLoad = cluster.status().nodes().stream()
+                        .mapToLong(node -> node.gauges()
+                                .getOrDefault(Gauges.TENANTS_TO_LOAD, 0)
+                                .longValue())
+                        .sum();
+                System.out.printf("        %s; %,d tenants to load%n", visits.progress(PROGRESS), toLoad);
+                isDone = indexes.areComplete && toLoad == 0 && Micros.now() > changed + SETTLED;
+            }
         }
         portal.ifPresent(PortalCrowd::stop);
         historians.stop();

@@ -1,6 +1,7 @@
 package io.tidewater.query.owner;
 
 import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
@@ -47,7 +48,7 @@ public final class OwnTenants implements AutoCloseable {
                 self, peers, () -> division.columns().map(TenantColumns::all).orElse(Set.of()), loads, environment);
         preloader = new Preloader(self.name(), loads, environment);
         context.metrics().watch("tenant_share", () -> (double) self.standing().share() / Standing.WHOLE_SHARE);
-        context.metrics().watch("tenants_to_load", preloader::tenantsLeft);
+        context.metrics().watch(Gauges.TENANTS_TO_LOAD, preloader::tenantsLeft);
     }
 
     /** The node owns no tenant from now until it can answer. */
