@@ -1,5 +1,7 @@
 package io.tidewater.follow;
 
+import io.tidewater.scan.snapshot.MirrorSnapshot;
+import java.util.ArrayList;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
 import java.util.List;
@@ -8,18 +10,25 @@ import java.util.stream.Stream;
 
 /** The last few confirmed snapshots of one database, for the work of peers that are a moment behind. */
 final class RecentSnapshots {
+    /** Under a backlog, each list of a table's parts takes megabytes. */
+    private static final int MOST_LISTED = 3;
+
     private final int most;
-    private volatile List<Snapshot> newestFirst = List.of();
+    private volatile List<MirrorSnapshot> newestFirst = List.of();
 
     RecentSnapshots(int most) {
         this.most = most;
     }
 
     /** It replaces one with the same stamp, which stands on an older version. */
-    synchronized void add(Snapshot newest) {
-        Stream<Snapshot> others =
-                newestFirst.stream().filter(older -> !older.stamp().equals(newest.stamp()));
-        newestFirst = Stream.concat(Stream.of(newest), others).limit(most).toList();
+    synchronized void add(MirrorSnapshot newest) {
+        List<MirrorSnapshot> kept = new ArrayList<>(List.of(newest));
+        for (MirrorSnapshot older : newestFirst) {
+            if (kept.size() < most && !older.stamp().equals(newest.stamp())) {
+                kept.add(kept.size() < MOST_LISTED ? older : older.unlisted());
+            }
+        }
+        newestFirst = kept;
     }
 
     Optional<Snapshot> find(Stamp stamp) {

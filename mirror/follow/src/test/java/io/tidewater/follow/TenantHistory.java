@@ -23,7 +23,8 @@ import java.util.Set;
 
 /**
  * Indexed tables that name the same tenants in different ways, with random commits. Each has the columns {@code id},
- * {@code tenant}, {@code amount} and {@code at}. In {@code lines} the second is {@code order_id} instead.
+ * {@code tenant}, {@code amount} and {@code at}. In {@code lines} the second is {@code order_id} instead. The first eight
+ * tenants each have one of the {@code members}, whose id is 100 greater.
  */
 public final class TenantHistory {
     public static final int TENANTS = 24;
@@ -47,6 +48,12 @@ public final class TenantHistory {
         create("events", "tenant", Kind.BIGINT, List.of(TENANT, ID));
         create("notes", "tenant", Kind.TEXT, List.of(ID));
         create("files", "tenant", Kind.UUID, List.of(ID));
+        create("members", "tenant", Kind.SMALLINT, List.of(ID));
+        int members = tables.removeLast().id();
+        written.begin();
+        for (int tenant = 0; tenant < 8; tenant++) {
+            written.change(members, "insert", Map.of(ID, new Value.OfLong(100 + tenant), TENANT, new Value.OfLong(tenant)));
+        }
         commit(ROWS, 0);
         written.compact();
         written.apply();

@@ -1,5 +1,6 @@
 package io.tidewater.follow.call;
 
+import io.tidewater.base.PortClaims;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,6 +123,21 @@ class LinkedPeersTest {
     }
 
     @Test
+    void aNodeThatTakesNoCallsIsAbsentUntilItIsUpgraded() {
+        Node caller;
+        try (var old = new PeerPort(new NodeContext(config, config.nodes().get(1), false, Environment.SYSTEM))) {
+            var hungUp = new CompletableFuture<Void>();
+            old.offer(LinkedPeers.GREETING, (_, _) -> hungUp.complete(null));
+            old.serve(note -> note);
+            caller = start(0, 0, 1);
+            hungUp.join();
+            assertThat(caller.peers.connected()).isEmpty();
+        }
+        var _ = start(1, 0, 1);
+        assertThat(caller.onlyPeer().call(ECHO, new byte[] {7}).join()).containsExactly(7);
+    }
+
+    @Test
     void aNodeOfAnotherClusterIsRefused() {
         var _ = start(0, 0);
         var tls = ClusterTls.forClient(ClusterConfig.generate(config.nodes(), Map.of()))
@@ -134,6 +150,8 @@ class LinkedPeersTest {
     private Node start(int index, int... listed) {
         List<NodeSpec> file = IntStream.of(listed).mapToObj(config.nodes()::get).toList();
         var context = new NodeContext(config.withNodes(file), config.nodes().get(index), false, Environment.SYSTEM);
+        // A listener keeps its port until its thread has woken.
+        Eventually.until("the port is free", () -> PortClaims.isFree(context.self().host(), context.self().peerPort()));
         var port = new PeerPort(context);
         var peers = new LinkedPeers(context, port);
         peers.offer(ECHO, Environment.SYSTEM.io(), IncomingCall::request);

@@ -1,5 +1,6 @@
 package io.tidewater.query.owner;
 
+import io.tidewater.scan.Cancellation;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
@@ -43,8 +44,15 @@ public final class Division {
     }
 
     /** Empty if the run is for no one tenant, or tenants are not divided. */
-    public Optional<TenantHash> tenantOf(List<ScanRequest> requests) {
-        return columns().flatMap(known -> known.tenantOf(requests)).map(TenantColumns.Named::tenant);
+    public Optional<TenantHash> tenantOf(List<ScanRequest> requests, Supplier<Snapshot> snapshot, Cancellation cancellation) {
+        return columns().flatMap(known -> known.lookupFor(requests)
+                .flatMap(lookup -> lookup.run(snapshot.get(), cancellation))
+                .or(() -> known.tenantOf(requests).map(TenantColumns.Named::tenant)));
+    }
+
+    /** Whether the run's tenant depends on rows, and not only on its own values. */
+    public boolean looksUpTenant(List<ScanRequest> requests) {
+        return columns().flatMap(known -> known.lookupFor(requests)).isPresent();
     }
 
     /** For a run that this node computes from its tenant's rows. */

@@ -1,5 +1,6 @@
 package io.tidewater.query.owner;
 
+import java.util.Optional;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Metrics;
@@ -27,6 +28,9 @@ public final class OwnerCalls {
 
     private static final int MOST_SAVED_HEDGES = 32;
 
+    /** A second owner that needs longer has much to load, and is stopped unless the first is silent. */
+    private static final long LONGEST_RACE_NANOS = Duration.ofMillis(300).toNanos();
+
     /** Writes the request for one node. */
     public interface Request {
         /** @param whole whether the node has said that it does not know the plan */
@@ -49,26 +53,35 @@ public final class OwnerCalls {
             credit.incrementAndGet();
         }
         try (var first = new Call(owner, tenant, request)) {
+            boolean mayHedgeIfLate = !owners.isLarge(tenant);
             while (!first.await()) {
                 cancellation.check();
-                if (owner.health() == Health.SILENT || (first.isLate() && !owners.isLarge(tenant) && spendCredit())) {
-                    break;
+                if (!first.mayAnswer() || (mayHedgeIfLate && first.isLate() && spendCredit())) {
+                    mayHedgeIfLate = false;
+                    Optional<OwnerReply> reply = askSecond(first, cancellation);
+                    if (reply.isPresent() || !first.mayAnswer()) {
+                        return reply.orElseGet(first::outcome);
+                    }
                 }
             }
-            return first.isSettled() ? first.outcome() : askSecond(first, cancellation);
+            return first.outcome();
         }
     }
 
-    private OwnerReply askSecond(Call first, Cancellation cancellation) {
+    /** Empty if the second owner has nothing to add. */
+    private Optional<OwnerReply> askSecond(Call first, Cancellation cancellation) {
         hedges.increment();
+        long besideFirstNanos = owners.isLarge(first.tenant) ? 0 : LONGEST_RACE_NANOS;
         try (var second = new Call(owners.second(first.tenant, first.node), first.tenant, first.request)) {
-            while (!first.isAnswered() && !second.isAnswered() && (first.mayAnswer() || second.mayAnswer())) {
+            while (!first.isAnswered()
+                    && second.mayAnswer()
+                    && !(first.mayAnswer() && second.elapsedNanos() > besideFirstNanos)) {
                 cancellation.check();
                 environment.await(CompletableFuture.anyOf(first.awaited(), second.awaited()), CHECK_INTERVAL);
                 first.look();
                 second.look();
             }
-            return second.isAnswered() ? second.outcome() : first.outcome();
+            return second.isAnswered() ? Optional.of(second.outcome()) : Optional.empty();
         }
     }
 
@@ -92,11 +105,11 @@ public final class OwnerCalls {
             pending = node.call(RUN, request.to(node, false));
         }
 
-        /** Waits a little, and returns whether it has ended. */
+        /** Waits a little, and returns whether it has ended in a way that no other node would better. */
         boolean await() {
             environment.await(pending, CHECK_INTERVAL);
             look();
-            return reply != null;
+            return outcome() != Declined.UNAVAILABLE;
         }
 
         void look() {
@@ -131,11 +144,6 @@ public final class OwnerCalls {
 
         boolean isAnswered() {
             return !(outcome() instanceof Declined);
-        }
-
-        /** Whether another node would say the same. */
-        boolean isSettled() {
-            return outcome() != Declined.UNAVAILABLE;
         }
 
         OwnerReply outcome() {

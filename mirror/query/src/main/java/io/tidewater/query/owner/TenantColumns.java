@@ -20,7 +20,7 @@ import java.util.Set;
 /** The columns that name tenants. They follow from the tables' keys and indexes alone, so all nodes find the same tenant for a run. */
 final class TenantColumns {
     /** As for slices. */
-    private static final int MOST_VALUES = 16;
+    static final int MOST_VALUES = 16;
 
     /** A row that has fewer under its key is something like an order, and no tenant. */
     private static final int LEAST_ROWS_UNDER_KEY = 128;
@@ -94,24 +94,47 @@ final class TenantColumns {
         return storedBytes;
     }
 
-    /** A run for a few tenants goes by one of them. */
+    /** The one that the filters name with the best evidence. */
     Optional<Named> tenantOf(List<ScanRequest> requests) {
         List<Search> searches = searchesOf(requests);
-        Evidence best = Evidence.NONE;
-        long least = 0;
-        ColumnId column = null;
+        Evidence best = Evidence.INDEX;
+        List<Search> chosen = new ArrayList<>();
         for (Search search : searches) {
             Evidence found = evidenceOf(search, searches);
-            if (found != Evidence.NONE && found.compareTo(best) >= 0) {
-                least = found == best ? least : Long.MAX_VALUE;
+            if (found.compareTo(best) > 0) {
                 best = found;
-                column = search.column;
-                for (Value value : search.values) {
-                    least = Math.min(least, TenantHash.of(value).bits());
+                chosen.clear();
+            }
+            if (found == best) {
+                chosen.add(search);
+            }
+        }
+        List<Value> values = new ArrayList<>();
+        chosen.forEach(search -> values.addAll(search.values));
+        return TenantHash.ofAny(values).map(tenant -> new Named(chosen.getFirst().column, tenant));
+    }
+
+    /** For a run that has a table's tenants from a join with a much smaller one, which it searches. */
+    Optional<TenantLookup> lookupFor(List<ScanRequest> requests) {
+        for (ScanRequest target : requests) {
+            for (SemiJoin join : target.semiJoins()) {
+                var column = new ColumnId(target.tableId(), join.columnId());
+                ScanRequest source = requests.get(join.otherScan());
+                if (evidence.get(column) == Evidence.POLICY_OR_CHILDREN
+                        && MOST_VALUES * rows.getOrDefault(source.tableId(), 0L) <= rows.getOrDefault(target.tableId(), 0L)
+                        && searchesOnly(source.tableId(), requests)) {
+                    return Optional.of(new TenantLookup(ScanRequest.of(source.tableId(), List.of(join.otherColumnId()), source.filter())));
                 }
             }
         }
-        return column == null ? Optional.empty() : Optional.of(new Named(column, new TenantHash(least)));
+        return Optional.empty();
+    }
+
+    /** Whether that table is searched, and no other is for a tenant. */
+    private boolean searchesOnly(int table, List<ScanRequest> requests) {
+        List<Search> searches = searchesOf(requests);
+        return searches.removeIf(search -> search.column.table == table)
+                && searches.stream().noneMatch(search -> evidence.get(search.column) == Evidence.POLICY_OR_CHILDREN);
     }
 
     private Evidence evidenceOf(Search search, List<Search> all) {

@@ -1,5 +1,7 @@
 package io.tidewater.query.owner;
 
+import java.util.Optional;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hashing;
@@ -25,6 +27,11 @@ public record TenantHash(long bits) {
                                         .asLong();
                     }
                 }));
+    }
+
+    /** A run for a few tenants goes by one of them, whatever their order. */
+    static Optional<TenantHash> ofAny(List<Value> tenants) {
+        return tenants.stream().map(TenantHash::of).min(Comparator.comparingLong(TenantHash::bits));
     }
 
     /** The nodes with the highest claims own it. So a node that comes or goes moves no tenant between two others. */

@@ -104,8 +104,11 @@ final class Forwarder {
         return fitsMessages(to, query) ? ask(to, run) : Optional.empty();
     }
 
-    /** For EXPLAIN. It follows from the run's own values, and so tells nothing of hidden rows. */
+    /** For EXPLAIN. Empty also where it would tell of hidden rows. */
     Optional<String> ownerOf(BoundQuery query) {
+        if (query.plan().translation().hidesRows() && division.looksUpTenant(query.requests())) {
+            return Optional.empty();
+        }
         return destinationOf(query).map(to -> to.owner.name() + (to.owner.equals(self) ? ", this node" : ""));
     }
 
@@ -115,7 +118,7 @@ final class Forwarder {
                 || !query.plan().isRepeatable()) {
             return Optional.empty();
         }
-        return division.tenantOf(query.requests()).map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
+        return division.tenantOf(query.requests(), query.scope()::snapshot, query.running()).map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
     }
 
     private boolean fitsMessages(Destination to, BoundQuery query) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.table.vector.BytesVector;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -141,7 +142,7 @@ final class PeerRuns {
             for (Batch batch; (batch = answer.next()) != null; ) {
                 batches.add(batch);
                 for (ColumnVector column : batch.columns()) {
-                    bytes += column.retainedBytes();
+                    bytes += plainBytes(column);
                 }
                 if (bytes > MOST_RESULT_BYTES) {
                     return Declined.TOO_LARGE;
@@ -153,6 +154,17 @@ final class PeerRuns {
                     running.workNanos() - before,
                     running.hasProvedSmall());
         }
+    }
+
+    /** With each row's string written out, however many share it here. */
+    private static long plainBytes(ColumnVector column) {
+        long bytes = (long) Long.BYTES * column.size();
+        if (column instanceof BytesVector strings) {
+            for (int row = 0; row < strings.size(); row++) {
+                bytes += strings.isNull(row) ? 0 : strings.length(row);
+            }
+        }
+        return bytes;
     }
 
     private final class Scope implements RunScope {

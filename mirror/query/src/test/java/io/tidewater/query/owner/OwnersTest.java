@@ -130,6 +130,16 @@ class OwnersTest {
         assertThat(millisToRun(large)).isLessThan(50);
     }
 
+    @Test
+    void aSecondOwnerThatHasMuchToDoIsStoppedWhileTheFirstWorks() {
+        learnThatRunsAreQuick();
+        nodes.forEach(node -> answersAfter(node, 1000, 1000));
+        answersAfter(last, 5000, 5000);
+        int before = callsMade();
+        assertThat(millisToRun(ofLast.getFirst())).isGreaterThanOrEqualTo(5000);
+        assertThat(callsMade()).isEqualTo(before + 2);
+    }
+
     private void learnThatRunsAreQuick() {
         nodes.forEach(node -> answersAfter(node, 0, 0));
         TENANTS.subList(0, 5000).forEach(this::millisToRun);

@@ -131,6 +131,7 @@ class TenantOwnersTest {
                         "orders WHERE " + BY_TENANT,
                         "orders WHERE id = 7 AND tenant = '%d'",
                         "lines l JOIN orders o ON o.id = l.order_id WHERE o.tenant = %d::smallint",
+                        "orders WHERE tenant IN (SELECT tenant FROM members WHERE id = 100 + %d)",
                         "events WHERE tenant = %d",
                         "notes WHERE tenant = '%d'")) {
                     assertThat(ownerOf(session, "SELECT * FROM " + from.formatted(tenant)))

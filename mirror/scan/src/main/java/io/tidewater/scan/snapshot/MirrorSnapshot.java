@@ -98,6 +98,11 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
         return batch;
     }
 
+    /** The same, without the lists of parts that its readers have had made. */
+    public MirrorSnapshot unlisted() {
+        return tables.isEmpty() ? this : new MirrorSnapshot(caches, version, spans, batch, watermark, schemas);
+    }
+
     public MirrorState state() {
         return version;
     }
