@@ -1,12 +1,11 @@
 package io.tidewater.follow;
 
 import io.tidewater.scan.snapshot.MirrorSnapshot;
-import java.util.ArrayList;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The last few confirmed snapshots of one database, for the work of peers that are a moment behind. */
 final class RecentSnapshots {

@@ -52,7 +52,8 @@ public final class TenantHistory {
         int members = tables.removeLast().id();
         written.begin();
         for (int tenant = 0; tenant < 8; tenant++) {
-            written.change(members, "insert", Map.of(ID, new Value.OfLong(100 + tenant), TENANT, new Value.OfLong(tenant)));
+            written.change(
+                    members, "insert", Map.of(ID, new Value.OfLong(100 + tenant), TENANT, new Value.OfLong(tenant)));
         }
         commit(ROWS, 0);
         written.compact();

@@ -1,6 +1,5 @@
 package io.tidewater.follow.call;
 
-import io.tidewater.base.PortClaims;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.PortClaims;
 import io.tidewater.base.Role;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.CallKind.Traffic;
@@ -151,7 +151,9 @@ class LinkedPeersTest {
         List<NodeSpec> file = IntStream.of(listed).mapToObj(config.nodes()::get).toList();
         var context = new NodeContext(config.withNodes(file), config.nodes().get(index), false, Environment.SYSTEM);
         // A listener keeps its port until its thread has woken.
-        Eventually.until("the port is free", () -> PortClaims.isFree(context.self().host(), context.self().peerPort()));
+        Eventually.until(
+                "the port is free",
+                () -> PortClaims.isFree(context.self().host(), context.self().peerPort()));
         var port = new PeerPort(context);
         var peers = new LinkedPeers(context, port);
         peers.offer(ECHO, Environment.SYSTEM.io(), IncomingCall::request);

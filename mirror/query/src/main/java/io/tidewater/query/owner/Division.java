@@ -1,10 +1,10 @@
 package io.tidewater.query.owner;
 
-import io.tidewater.scan.Cancellation;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.follow.FollowerOptions;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
@@ -44,10 +44,12 @@ public final class Division {
     }
 
     /** Empty if the run is for no one tenant, or tenants are not divided. */
-    public Optional<TenantHash> tenantOf(List<ScanRequest> requests, Supplier<Snapshot> snapshot, Cancellation cancellation) {
-        return columns().flatMap(known -> known.lookupFor(requests)
-                .flatMap(lookup -> lookup.run(snapshot.get(), cancellation))
-                .or(() -> known.tenantOf(requests).map(TenantColumns.Named::tenant)));
+    public Optional<TenantHash> tenantOf(
+            List<ScanRequest> requests, Supplier<Snapshot> snapshot, Cancellation cancellation) {
+        return columns()
+                .flatMap(known -> known.lookupFor(requests)
+                        .flatMap(lookup -> lookup.run(snapshot.get(), cancellation))
+                        .or(() -> known.tenantOf(requests).map(TenantColumns.Named::tenant)));
     }
 
     /** Whether the run's tenant depends on rows, and not only on its own values. */

@@ -1,6 +1,5 @@
 package io.tidewater.query.owner;
 
-import java.util.Optional;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Metrics;
@@ -10,6 +9,7 @@ import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;

@@ -121,9 +121,11 @@ final class TenantColumns {
                 var column = new ColumnId(target.tableId(), join.columnId());
                 ScanRequest source = requests.get(join.otherScan());
                 if (evidence.get(column) == Evidence.POLICY_OR_CHILDREN
-                        && MOST_VALUES * rows.getOrDefault(source.tableId(), 0L) <= rows.getOrDefault(target.tableId(), 0L)
+                        && MOST_VALUES * rows.getOrDefault(source.tableId(), 0L)
+                                <= rows.getOrDefault(target.tableId(), 0L)
                         && searchesOnly(source.tableId(), requests)) {
-                    return Optional.of(new TenantLookup(ScanRequest.of(source.tableId(), List.of(join.otherColumnId()), source.filter())));
+                    return Optional.of(new TenantLookup(
+                            ScanRequest.of(source.tableId(), List.of(join.otherColumnId()), source.filter())));
                 }
             }
         }

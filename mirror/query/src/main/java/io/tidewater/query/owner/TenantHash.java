@@ -1,7 +1,5 @@
 package io.tidewater.query.owner;
 
-import java.util.Optional;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hashing;
@@ -9,7 +7,9 @@ import com.google.common.primitives.Longs;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Value;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** A tenant's place among the nodes. It goes by the value alone, so it is the same for all of the tenant's tables. */
 public record TenantHash(long bits) {

@@ -21,7 +21,10 @@ record TenantLookup(ScanRequest request) {
     Optional<TenantHash> run(Snapshot snapshot, Cancellation cancellation) {
         List<Value> found = new ArrayList<>();
         try {
-            Scan.Cursor rows = snapshot.scan(List.of(request), cancellation).getFirst().open().cursor();
+            Scan.Cursor rows = snapshot.scan(List.of(request), cancellation)
+                    .getFirst()
+                    .open()
+                    .cursor();
             for (Batch batch; (batch = rows.next()) != null; ) {
                 if (found.size() + batch.size() > TenantColumns.MOST_VALUES) {
                     return Optional.empty();

@@ -118,7 +118,8 @@ final class Forwarder {
                 || !query.plan().isRepeatable()) {
             return Optional.empty();
         }
-        return division.tenantOf(query.requests(), query.scope()::snapshot, query.running()).map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
+        return division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
+                .map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
     }
 
     private boolean fitsMessages(Destination to, BoundQuery query) {

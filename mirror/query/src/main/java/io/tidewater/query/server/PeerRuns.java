@@ -1,6 +1,5 @@
 package io.tidewater.query.server;
 
-import io.tidewater.table.vector.BytesVector;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -31,6 +30,7 @@ import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.time.Duration;
 import java.util.ArrayList;
