@@ -27,6 +27,7 @@
     <module>mirror/executor</module>
     <module>mirror/engine</module>
     <module>mirror/maintained</module>
+    <module>mirror/companion</module>
     <module>mirror/query</module>
     <module>mirror/iceberg</module>
     <module>mirror/postgres</module>
@@ -137,6 +138,11 @@
       <dependency>
         <groupId>io.tidewater</groupId>
         <artifactId>tidewater-executor</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidewater</groupId>
+        <artifactId>tidewater-companion</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-companion</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-maintained</artifactId>
     </dependency>
     <dependency>

@@ -24,7 +24,7 @@ class ModuleDependencyTest {
             Set.of("log", "pgwire", "testkit"),
             Set.of("table"),
             Set.of("dialect", "scan"),
-            Set.of("executor"),
+            Set.of("executor", "companion"),
             Set.of("capture", "apply", "follow", "engine", "iceberg"),
             Set.of("maintained"),
             Set.of("query"),

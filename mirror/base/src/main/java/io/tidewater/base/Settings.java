@@ -222,6 +222,28 @@ public final class Settings {
             "Heap for answers that are reused while their tables stay the same. `0` turns that off.",
             Units::bytes);
 
+    // Query nodes: the companion
+    public static final Setting<String> COMPANION_PROGRAMS = text(
+            "companion.programs",
+            "auto",
+            "The folder of PostgreSQL's programs for [the companion](companion.md). `auto` looks in the usual places, and `off` starts none.");
+    public static final Setting<Long> COMPANION_STATEMENTS = count(
+            "companion.statements", "4", "Statements that run at once in each query node's companion. Others wait.");
+    public static final Setting<Long> COMPANION_MEMORY = add(
+            "companion.memory",
+            "512MB",
+            "Memory for each statement in the companion.",
+            text -> positive(Units.bytes(text)));
+    public static final Setting<Long> COMPANION_ROWS =
+            count("companion.rows", "50M", "Rows that one statement in the companion may read from the mirror.");
+    public static final Setting<Long> COMPANION_TEMP_SIZE = add(
+            "companion.temp_size",
+            "1GB",
+            "Disk for the temporary tables of one session.",
+            text -> positive(Units.bytes(text)));
+    public static final Setting<Long> COMPANION_TEMP_SESSIONS =
+            count("companion.temp_sessions", "32", "Sessions of each query node that may have temporary tables.");
+
     // Encryption
     /**
      * With {@link #TLS_KEY}, lets clients verify the SQL and catalog ports by an authority that they already trust; its

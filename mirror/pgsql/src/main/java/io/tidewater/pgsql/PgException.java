@@ -44,6 +44,15 @@ public final class PgException extends RuntimeException {
         return new PgException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
     }
 
+    /** SQLSTATE 25006, for a command that would change the mirror. */
+    public static PgException readOnly(String command) {
+        return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
+                .withHint(
+                        command.equals("CREATE")
+                                ? "The mirror keeps no lasting tables of its own. Create a view at the source, which is always current here, or use CREATE TEMP TABLE."
+                                : "Send changes to the source database.");
+    }
+
     /** What a PostgreSQL has reported. A code that {@link SqlState} lacks counts as a raised one, and still reaches the client. */
     public static PgException relayed(String code, String message, @Nullable String detail, @Nullable String hint) {
         SqlState state = Arrays.stream(SqlState.values())

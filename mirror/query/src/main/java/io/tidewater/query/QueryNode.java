@@ -165,7 +165,7 @@ public final class QueryNode implements Node {
         warmUp.close();
         server.close();
         peers.close();
-        backend.asOwner().close();
+        backend.close();
         shapes.close();
         engine.close();
         mirror.close();

@@ -10,6 +10,7 @@ import io.tidewater.pgsql.type.Values;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -91,6 +92,22 @@ public final class EncodedValues implements Values {
             lengths[i] = converted.size() - start;
         }
         bytes = converted.array();
+    }
+
+    /** Values that come as text, with null for NULL. */
+    public static EncodedValues ofTexts(List<PgType> types, List<@Nullable String> texts, ZoneId sessionZone) {
+        var all = new Buffer(0);
+        int[] starts = new int[types.size() + 1];
+        for (int i = 0; i < types.size(); i++) {
+            all.putText(Objects.requireNonNullElse(texts.get(i), ""));
+            starts[i + 1] = all.size();
+        }
+        var values = new EncodedValues();
+        values.reset(all.array(), types.size(), sessionZone);
+        for (int i = 0; i < types.size(); i++) {
+            values.set(i, types.get(i), false, starts[i], texts.get(i) == null ? -1 : starts[i + 1] - starts[i]);
+        }
+        return values;
     }
 
     @Override

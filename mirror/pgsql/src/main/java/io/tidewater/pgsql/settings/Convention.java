@@ -27,6 +27,7 @@ public enum Convention {
     NULL_EQUALS("transform_null_equals", "off"),
     ARRAY_NULLS("array_nulls", "on"),
     QUOTE_ALL("quote_all_identifiers", "off"),
+    TEXT_SEARCH("default_text_search_config", ".*"),
     MONEY_LOCALE("lc_monetary", "(c|posix)(\\..*)?"),
     NUMBER_LOCALE("lc_numeric", "(c|posix|en_(us|gb|au|ca|ie|nz))(\\..*)?"),
     TIME_LOCALE("lc_time", "(c|posix|en_(us|gb|ie|nz))(\\..*)?");
@@ -50,6 +51,7 @@ public enum Convention {
             SettingDefinition.bool(NULL_EQUALS.setting, false),
             SettingDefinition.bool(ARRAY_NULLS.setting, true),
             SettingDefinition.bool(QUOTE_ALL.setting, false),
+            SettingDefinition.text(TEXT_SEARCH.setting, "pg_catalog.english"),
             SettingDefinition.text(MONEY_LOCALE.setting, "C"),
             SettingDefinition.text(NUMBER_LOCALE.setting, "C"),
             SettingDefinition.text(TIME_LOCALE.setting, "C"));

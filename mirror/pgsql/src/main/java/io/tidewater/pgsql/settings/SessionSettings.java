@@ -222,6 +222,15 @@ public final class SessionSettings {
         return Map.copyOf(custom.given());
     }
 
+    /** The application's own settings that it has, be they inherited, set or reset. */
+    public List<String> customNames() {
+        return Stream.of(state.values.keySet(), custom.given().keySet(), customKeys)
+                .flatMap(Set::stream)
+                .filter(SessionSettings::isCustom)
+                .distinct()
+                .toList();
+    }
+
     /** @param check throws unless the session may take the role of a name */
     public void checkRolesWith(Consumer<String> check) {
         roleCheck = check;

@@ -15,8 +15,8 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** SQL's EXECUTE: computes its arguments, and runs a prepared statement with them. */
@@ -52,22 +52,15 @@ final class ExecuteStatement implements Statement {
                     SqlState.SYNTAX_ERROR,
                     "wrong number of parameters for prepared statement \"" + command.name() + "\"");
         }
-        var texts = new Buffer(0);
-        int[] starts = new int[types.size()];
-        int[] lengths = new int[types.size()];
+        List<@Nullable String> texts = new ArrayList<>();
         for (int i = 0; i < types.size(); i++) {
-            String text = argument(i, types.get(i));
-            starts[i] = texts.size();
-            texts.putText(Objects.requireNonNullElse(text, ""));
-            lengths[i] = text == null ? -1 : texts.size() - starts[i];
+            texts.add(argument(i, types.get(i)));
         }
-        var values = new EncodedValues();
-        values.reset(texts.array(), types.size(), client.settings().zone());
+        EncodedValues values =
+                EncodedValues.ofTexts(types, texts, client.settings().zone());
         values.readNumbersBy(session::literalRules);
         values.readTextAs(client.settings().state().inputStyle());
-        for (int i = 0; i < types.size(); i++) {
-            values.set(i, types.get(i), false, starts[i], lengths[i]);
-        }
+
         return target.statement().execute(values);
     }
 

@@ -42,7 +42,7 @@ record AccessCatalog(
     private static final String OWN_RELATIONS =
             "pg_class c WHERE relkind IN ('r', 'p', 'v') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition";
     private static final String OWN_FUNCTIONS = """
-            pg_proc WHERE oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')
+            pg_proc WHERE oid >= 16384 AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
               AND pronamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)')""";
 
     private static final String HAS_EXPIRED = "rolvaliduntil < now() IS TRUE";

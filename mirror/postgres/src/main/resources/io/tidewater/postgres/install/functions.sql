@@ -1,4 +1,4 @@
--- The database's own functions. All are described, since any may win among overloads, but only those in SQL with their bodies.
+-- The database's own functions. All are described, since any may win among overloads, but only those in SQL or PL/pgSQL with their bodies.
 -- The mirror knows those of citext and intarray that share a name with built-in ones.
 CREATE OR REPLACE FUNCTION @mirror@.own_functions () RETURNS TABLE (id oid, stamp bigint, schema name, extension name) LANGUAGE sql STABLE AS $$
   SELECT p.oid, p.xmin::text::bigint, nspname, extname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
@@ -202,6 +202,7 @@ DECLARE
   target oid;
   own record;
   obstacle text;
+  has_body boolean;
   treatment text;
   described json;
 BEGIN
@@ -213,14 +214,15 @@ BEGIN
     treatment := NULL;
     IF FOUND THEN
       obstacle := @mirror@.function_obstacle(own.p, own.extension);
-      treatment := CASE WHEN obstacle IS NOT NULL THEN NULL WHEN body = 'unread' OR @mirror@.has_old_snapshot() THEN 'doubted'
+      has_body := obstacle IS NULL OR (obstacle = 'it is written in plpgsql' AND NOT (own.p).prosecdef);
+      treatment := CASE WHEN NOT has_body THEN NULL WHEN body = 'unread' OR @mirror@.has_old_snapshot() THEN 'doubted'
         WHEN EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_proc'::regclass, target, 'pg_class'::regclass)) THEN body
         ELSE 'printed' END;
       described := json_build_object('oid', target::bigint, 'stamp', own.stamp, 'namespace', own.schema, 'name', (own.p).proname,
         'signature', @mirror@.function_signature(own.p), 'obstacle', obstacle, 'declaration', @mirror@.function_declaration(own.p),
         'built_ins', ARRAY(SELECT @mirror@.function_signature(b) FROM pg_proc b
           WHERE proname = (own.p).proname AND oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace ORDER BY oid),
-        'sql', CASE WHEN obstacle IS NULL THEN @mirror@.function_sql(own.p) END,
+        'sql', CASE WHEN has_body THEN @mirror@.function_sql(own.p) END,
         'body', CASE WHEN treatment = 'printed' THEN @mirror@.function_body(own.p) END);
     END IF;
     RETURN NEXT json_build_object('oid', target::bigint, 'keeps_body', treatment = 'kept' IS TRUE,
@@ -316,7 +318,7 @@ CREATE OR REPLACE FUNCTION @mirror@.function_versions () RETURNS TABLE (id text,
         SELECT concat(bool_or(typnotnull), count(c.oid)) FROM @mirror@.types_under(object) t LEFT JOIN pg_constraint c ON contypid = t.oid)) END)) AS version
     FROM (SELECT DISTINCT catalog, object FROM uses) distinct_uses)
   SELECT id::text, concat(stamp, ' ', schema, ' ', extension, ' ', versions, ' ', CASE WHEN extension IS NULL AND @mirror@.excludes_anything()
-    THEN (SELECT hashtext(@mirror@.function_exposure(id)) FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = id AND lanname = 'sql') END)
+    THEN (SELECT hashtext(@mirror@.function_exposure(id)) FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = id AND lanname IN ('sql', 'plpgsql')) END)
   FROM own LEFT JOIN (SELECT id, sum(version) AS versions FROM uses JOIN objects USING (catalog, object) GROUP BY id) used USING (id)
 $$;
 

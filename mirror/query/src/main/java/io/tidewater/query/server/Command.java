@@ -114,7 +114,7 @@ sealed interface Command {
         private String query(int end) {
             Token first = tokens.peek();
             if (first.kind() == Token.Kind.WORD && WRITES.contains(first.text())) {
-                throw readOnly(first.text().toUpperCase(Locale.ROOT));
+                throw PgException.readOnly(first.text().toUpperCase(Locale.ROOT));
             }
             if (first.kind() == Token.Kind.WORD && UNSUPPORTED.contains(first.text())) {
                 throw tokens.unsupported(first.text().toUpperCase(Locale.ROOT));
@@ -125,7 +125,7 @@ sealed interface Command {
         private Copy copy() {
             String query = tokens.acceptSymbol("(") ? parenthesizedQuery() : tableQuery();
             if (tokens.acceptKeyword("from")) {
-                throw readOnly("COPY FROM");
+                throw PgException.readOnly("COPY FROM");
             }
             tokens.expectKeyword("to");
             if (!tokens.acceptKeyword("stdout")) {
@@ -163,7 +163,7 @@ sealed interface Command {
                 return tableName();
             });
             if (!tokens.acceptKeywords("in", "access", "share", "mode")) {
-                throw readOnly("LOCK TABLE in a mode other than ACCESS SHARE");
+                throw PgException.readOnly("LOCK TABLE in a mode other than ACCESS SHARE");
             }
             tokens.acceptKeyword("nowait");
             tokens.expectEnd();
@@ -264,11 +264,6 @@ sealed interface Command {
             var fetch = new Fetch(tokens.expectIdentifier(), way, count, move);
             tokens.expectEnd();
             return fetch;
-        }
-
-        private static PgException readOnly(String command) {
-            return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
-                    .withHint("Send changes to the source database.");
         }
     }
 }

@@ -5,6 +5,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.RowWriter;
+import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ final class Cursors {
     }
 
     private static final class Cursor {
-        final QueryRows result;
+        final CursorRows result;
         final long number;
         final boolean noScroll;
         Life life;
@@ -39,7 +40,7 @@ final class Cursors {
         @Nullable
         Fetched sending;
 
-        Cursor(QueryRows result, long number, Command.Declare declare) {
+        Cursor(CursorRows result, long number, Command.Declare declare) {
             this.result = result;
             this.number = number;
             noScroll = declare.noScroll();
@@ -66,7 +67,7 @@ final class Cursors {
 
         long skip(long rows) {
             long skipped = 0;
-            while (skipped < rows && advance(result.rows()::skip)) {
+            while (skipped < rows && advance(result::skip)) {
                 skipped++;
             }
             return skipped;
@@ -118,7 +119,11 @@ final class Cursors {
     private final Map<String, Cursor> open = new HashMap<>();
     private long declared;
 
-    Result declare(Command.Declare declare, Supplier<QueryRows> query) {
+    Result declare(Command.Declare declare, Client client, Supplier<CursorRows> query) {
+        if (!declare.withHold() && !client.inTransactionBlock()) {
+            throw new PgException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
+        }
         if (open.containsKey(declare.cursor())) {
             throw new PgException(SqlState.DUPLICATE_CURSOR, "cursor \"" + declare.cursor() + "\" already exists");
         }
@@ -155,7 +160,7 @@ final class Cursors {
                     : PgException.unsupported("moving a cursor backward");
         }
         cursor.failed = true; // Unless it starts.
-        cursor.result.started().announce().run();
+        cursor.result.beginFetch();
         cursor.failed = false;
         long rows = fetch.way() == Command.Way.FORWARD ? distance : Math.min(distance, 1);
         var _ = cursor.skip(distance - rows);

@@ -98,8 +98,11 @@ final class Explanation {
             explanation.add(String.format(
                     Locale.ROOT, "Execution Time: %.3f ms", measured.time().toNanos() / 1e6));
         }
-        Iterator<String> lines =
-                (options.json() ? List.of(explanation.asJson(measured)) : explanation.lines).iterator();
+        return rows(options.json() ? List.of(explanation.asJson(measured)) : explanation.lines);
+    }
+
+    static Result.Rows rows(List<String> all) {
+        Iterator<String> lines = all.iterator();
         return new Result.Rows() {
             @Override
             public boolean next(RowWriter row) {

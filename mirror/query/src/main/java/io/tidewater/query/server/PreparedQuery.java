@@ -51,7 +51,7 @@ final class PreparedQuery {
         fields = plan.fields();
     }
 
-    private static Parameters describe(List<PgType> declared, List<SqlType> inferred) {
+    static Parameters describe(List<PgType> declared, List<SqlType> inferred) {
         List<PgType> types = new ArrayList<>();
         Map<Integer, Field.Printed> printed = new HashMap<>();
         for (int i = 0; i < Math.max(inferred.size(), declared.size()); i++) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.companion.Companion;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
@@ -37,7 +38,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Serves the databases {@code live} and {@code applied}. */
-public final class QueryBackend implements Backend {
+public final class QueryBackend implements Backend, AutoCloseable {
     private final Shared shared;
     private final SpreadScans spread;
     private final ThisNode asOwner;
@@ -66,7 +67,7 @@ public final class QueryBackend implements Backend {
                 router,
                 new Forwarder(context, peers, asOwner, division, engine, maintained),
                 maintained,
-                users,
+new Companion(context), users,
                 peers,
                 status,
                 translations,
@@ -136,6 +137,12 @@ public final class QueryBackend implements Backend {
     public ThisNode asOwner() {
         return asOwner;
     }
+
+    @Override
+public void close() {
+asOwner.close();
+shared.companion().close();
+}
 
     public Activity activity() {
         return shared.activity();

@@ -25,7 +25,7 @@ record QueryRows(
         Runnable checkStyle,
         StatementRun run,
         Runnable onClose)
-        implements Result.Rows {
+        implements CursorRows {
     /** These rows, once the client has asked for some. */
     QueryRows started() {
         try {
@@ -38,6 +38,16 @@ record QueryRows(
             throw e;
         }
         return this;
+    }
+
+    @Override
+    public void beginFetch() {
+        started().announce.run();
+    }
+
+    @Override
+    public boolean skip() {
+        return rows.skip();
     }
 
     @Override

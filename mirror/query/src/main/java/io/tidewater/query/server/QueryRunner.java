@@ -46,6 +46,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one session's queries through their steps: find the position, translate, check grants, bind and compute. */
@@ -53,6 +54,21 @@ final class QueryRunner implements AutoCloseable {
     private static final int BYTES_PER_ARRAY_CHARACTER = 48;
 
     private record Context(Meaning meaning, RelationNamespace namespace, Translator.Request blank) {}
+
+    /**
+     * Where a statement stands that the companion runs.
+     *
+     * @param describe throws as preparing a query would
+     * @param check throws if the statement should stop
+     */
+    record Standpoint(
+            Snapshot snapshot,
+            RelationNamespace namespace,
+            Meaning meaning,
+            Instant transactionStart,
+            Instant statementStart,
+            Consumer<String> describe,
+            Runnable check) {}
 
     private final Shared shared;
     private final Environment environment;
@@ -184,6 +200,37 @@ final class QueryRunner implements AutoCloseable {
                     query, parameters, options.analyze(), record, run -> explain(run, options), Result.Rows::close);
         } finally {
             record.end(0);
+            activity.finished();
+        }
+    }
+
+    /** @param isRead whether the work runs the statement. The queries that it runs for that then all have one position. */
+    <T> T atOnePosition(String statement, boolean isRead, Function<Standpoint, T> work) {
+        long startNanos = environment.nanoTime();
+        Instant start = environment.now();
+        var running = new RunningQuery(client.user(), reads::checkWanted);
+        Runnable check = () -> {
+            activity.started(statement, start, running); // Each of those queries has taken its place there.
+            reads.checkWanted();
+            reads.checkAge(startNanos);
+        };
+        Supplier<T> attempt = () -> rights.patiently(() -> {
+            Snapshot snapshot = description.await(statement);
+            RelationNamespace namespace = enter(Optional.of(snapshot));
+            if (isRead) {
+                conventions.noteRead();
+            }
+            Consumer<String> describe = query ->
+                    authorize(read(namespace, query, List.of()).translated().plan());
+            return work.apply(new Standpoint(
+                    snapshot, namespace, conventions.meaning(), transactionStart, messageArrival, describe, check));
+        });
+        try {
+            if (isRead && rights.dependOnSource()) {
+                reads.catchUpWithLive();
+            }
+            return isRead ? reads.asOneRead(attempt) : attempt.get();
+        } finally {
             activity.finished();
         }
     }

@@ -1,6 +1,7 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.Settings;
+import io.tidewater.companion.CompanionSession;
 import io.tidewater.dialect.Translator;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
@@ -44,6 +45,9 @@ final class QuerySession implements Session {
     private final Client client;
     private final SessionReads reads;
     private final QueryRunner runner;
+    private final CompanionSession companion;
+    private final CompanionStatements companionStatements;
+    private final CompanionRouting routing;
     private final Cursors cursors = new Cursors();
     private final DumpWarnings dumpWarnings = new DumpWarnings();
 
@@ -57,12 +61,19 @@ final class QuerySession implements Session {
                 shared.context().environment(),
                 shared.context().get(Settings.TABLES_RETENTION));
         runner = new QueryRunner(shared, client, reads);
+        companion = new CompanionSession(shared.companion());
+        companionStatements = new CompanionStatements(shared, client, reads, runner, cursors, companion);
+        routing = new CompanionRouting(
+                shared.companion().isOn(),
+                companion,
+                companionStatements,
+                () -> reads.latest().map(snapshot -> SourceServer.of(snapshot.database())));
     }
 
     @Override
     public Statement prepare(String sql, List<PgType> declaredTypes) {
         return SettingCalls.prepare(sql, declaredTypes, client.settings(), runner::settleDefaults, reads::pin)
-                .orElseGet(() -> prepareCommand(sql, declaredTypes));
+                .orElseGet(() -> routing.prepare(sql, declaredTypes, () -> prepareCommand(sql, declaredTypes)));
     }
 
     private Statement prepareCommand(String sql, List<PgType> declaredTypes) {
@@ -91,7 +102,10 @@ final class QuerySession implements Session {
             }
             case Command.Declare declare -> {
                 PreparedQuery prepared = runner.prepare(sql, declare.query(), declaredTypes);
-                yield statement(prepared.parameters(), List::of, values -> declare(declare, prepared, values));
+                yield statement(
+                        prepared.parameters(),
+                        List::of,
+                        values -> cursors.declare(declare, client, () -> runner.run(prepared, values)));
             }
             case Command.Fetch fetch ->
                 statement(
@@ -132,23 +146,20 @@ final class QuerySession implements Session {
         return Result.Done.of("LOCK TABLE");
     }
 
-    private Result declare(Command.Declare declare, PreparedQuery query, Values values) {
-        if (!declare.withHold() && !client.inTransactionBlock()) {
-            throw new PgException(
-                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
-        }
-        return cursors.declare(declare, () -> runner.run(query, values));
-    }
-
     @Override
     public void begin(TransactionMode mode) {
         reads.beginTransaction(mode.isolation().keepsSnapshot());
         runner.beginTransaction();
+        companion.begin(mode.readOnly());
     }
 
     @Override
     public void checkSyntax(String sql) {
-        Command.parse(sql).queryInside().ifPresent(Translator::checkSyntax);
+        try {
+            Command.parse(sql).queryInside().ifPresent(Translator::checkSyntax);
+        } catch (PgException e) {
+            routing.checkSyntax(sql, e);
+        }
     }
 
     @Override
@@ -173,12 +184,22 @@ final class QuerySession implements Session {
 
     @Override
     public Runnable savepoint() {
-        return cursors.savepoint();
+        List<Runnable> undo = List.of(cursors.savepoint(), companion.savepoint());
+        return () -> undo.forEach(Runnable::run);
     }
 
     @Override
     public void discard() {
         cursors.close(null);
+        companion.close();
+    }
+
+    @Override
+    public void discardTemporary(Runnable begin) {
+        if (companion.hasTemporaryTables()) {
+            begin.run();
+            companion.dropTemporaryTables();
+        }
     }
 
     @Override
@@ -195,6 +216,8 @@ final class QuerySession implements Session {
         cursors.endTransaction(committed);
         reads.endTransaction();
         runner.endTransaction();
+        companionStatements.forgetCopy();
+        companion.endTransaction(committed);
     }
 
     @Override
@@ -223,6 +246,7 @@ final class QuerySession implements Session {
     public void close() {
         cursors.close(null);
         runner.close();
+        companion.close();
     }
 
     private static Statement statement(
@@ -230,7 +254,7 @@ final class QuerySession implements Session {
         return statement(parameters, fields, action, () -> {});
     }
 
-    private static Statement statement(
+    static Statement statement(
             PreparedQuery.Parameters parameters,
             Supplier<List<Field>> fields,
             Function<Values, Result> action,

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each statement of one session its position, and keeps its outcome back until that position is confirmed. */
@@ -98,6 +99,20 @@ final class SessionReads {
     void pin() {
         if (repeatable && pinned == null) {
             var _ = read(Function.identity(), _ -> {}, false);
+        }
+    }
+
+    /** Makes all the reads of some work one read, as they are in a transaction that keeps its snapshot. */
+    <T> T asOneRead(Supplier<T> work) {
+        boolean before = repeatable;
+        repeatable = true;
+        try {
+            var _ = read(Function.identity(), _ -> {}, false);
+            return work.get();
+        } finally {
+            if (!before) {
+                endTransaction();
+            }
         }
     }
 

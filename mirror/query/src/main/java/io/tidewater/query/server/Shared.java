@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.companion.Companion;
 import io.tidewater.follow.Mirror;
 import io.tidewater.query.activity.Activity;
 import io.tidewater.query.warm.Workload;
@@ -15,6 +16,7 @@ record Shared(
         Router router,
         Forwarder forwarder,
         MaintainedAnswers maintained,
+        Companion companion,
         Users users,
         QueryPeers peers,
         Supplier<ClusterStatus> status,

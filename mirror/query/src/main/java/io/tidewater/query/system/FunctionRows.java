@@ -54,7 +54,7 @@ final class FunctionRows {
                 SourceFunction::name);
     }
 
-    /** The source's privileges are known only for functions in SQL. An extension's are no secret. */
+    /** An extension's are no secret, even before their privileges are known. */
     private static boolean isOpen(SourceFunction function, Rights rights) {
         boolean mayCall = rights.access()
                 .function(function.oid())

@@ -265,7 +265,7 @@ class ResultsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             INSERT INTO numbers VALUES (1)                     | 25006
             EXPLAIN ANALYZE DELETE FROM numbers                | 25006
-            CREATE TEMP TABLE t (a int)                        | 25006
+            CREATE TABLE t (a int)                             | 25006
             COPY numbers FROM STDIN                            | 25006
             COPY numbers TO 'numbers.csv'                      | 42501
             LOAD 'httpfs'                                      | 0A000

@@ -107,8 +107,7 @@ class SessionStepsTest {
                 "BEGIN | DECLARE c SCROLL" + FIVE + " | FETCH LAST c",
                 "SELECT CASE WHEN n > 5 THEN set_config('a.b', 'new', false) END FROM numbers",
                 "SELECT count(*) FROM (SELECT set_config('a.b', 'new', false)) s",
-                "SELECT pg_terminate_backend(pg_backend_pid()) FROM numbers WHERE n < 0",
-                "SELECT clock_timestamp(), pg_sleep(0.01), clock_timestamp()"
+                "SELECT pg_terminate_backend(pg_backend_pid()) FROM numbers WHERE n < 0"
             })
     void whatWouldGoOtherwiseIsRefused(String steps) throws SQLException {
         assertThat(play(steps).getLast()).isEqualTo("0A000");
@@ -116,13 +115,13 @@ class SessionStepsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            INSERT INTO numbers VALEUS (1) | 25006
-            CREATE TABEL t () | 25006
-            WITH w AS (DELETE FORM numbers) SELECT 1 | 25006
-            PREPARE p AS UPDATE numbers ST n = 1 | 25006
-            SELECT n FROM numbers FOR UPDTE | 0A000
+            INSERT INTO numbers VALEUS (1) | 42601
+            CREATE TABEL t () | 42601
+            WITH w AS (DELETE FORM numbers) SELECT 1 | 42601
+            PREPARE p AS UPDATE numbers ST n = 1 | 42601
+            SELECT n FROM numbers FOR UPDTE | 42601
             """)
-    void nothingLastsAheadOfAStatementWhoseSyntaxIsNotChecked(String statement, String state) throws SQLException {
+    void nothingLastsAheadOfAMistakeThatOnlyTheCompanionFinds(String statement, String state) throws SQLException {
         assertThat(play("SET a.b = new; COMMIT; %s | SHOW a.b".formatted(statement)))
                 .containsExactly(state, "[old]");
         assertThat(play("PREPARE q AS SELECT 1; %s | EXECUTE q".formatted(statement)))
@@ -187,13 +186,20 @@ class SessionStepsTest {
     }
 
     @Test
-    @KnownBug(value = "A refused write is not parsed, so what precedes it runs", failsWith = "the cursor's next row")
     void nothingRunsAheadOfAMisspeltWrite() throws SQLException {
         assertThat(
                         play("DECLARE c CURSOR WITH HOLD FOR SELECT n FROM numbers ORDER BY n | MOVE c; INSERT numbers | FETCH c")
                                 .getLast())
                 .as("the cursor's next row")
                 .isEqualTo("[1]");
+    }
+
+    @Test
+    void theClockGoesOnDuringASleep() throws SQLException {
+        assertThat(
+                        play(
+                                "SELECT b - a >= '10 ms' FROM (SELECT clock_timestamp() a, pg_sleep(0.01), clock_timestamp() b) s"))
+                .containsExactly("[t]");
     }
 
     @Test

@@ -53,6 +53,7 @@ final class TestServer implements AutoCloseable {
     final QueryEngine engine;
     final Metrics metrics;
 
+    private final QueryBackend backend;
     private final PgServer server;
 
     TestServer(Path dir, Map<String, String> settings) {
@@ -70,17 +71,16 @@ final class TestServer implements AutoCloseable {
         var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, environment);
         metrics = context.metrics();
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
-        server = PgServer.start(
-                ServerOptions.on(self.host(), 0).withThreads(QueryBackend.sessionThreads()),
-                new QueryBackend(
-                        context,
-                        mirror,
-                        engine,
-                        new MaintainedQueries(mirror, new MemoryStore(), Environment.SYSTEM, Policy.of(context)),
-                        users,
-                        QueryPeers.NONE,
-                        () -> ClusterStatus.of(List.of(
-                                ClusterStatus.NodeStatus.of(self, DescriptionWait.report(context.config(), mirror))))));
+        backend = new QueryBackend(
+                context,
+                mirror,
+                engine,
+                new MaintainedQueries(mirror, new MemoryStore(), Environment.SYSTEM, Policy.of(context)),
+                users,
+                QueryPeers.NONE,
+                () -> ClusterStatus.of(
+                        List.of(ClusterStatus.NodeStatus.of(self, DescriptionWait.report(context.config(), mirror)))));
+        server = PgServer.start(ServerOptions.on(self.host(), 0).withThreads(QueryBackend.sessionThreads()), backend);
     }
 
     static TableSchema numbers(int id, String name) {
@@ -124,6 +124,7 @@ final class TestServer implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+        backend.close();
         engine.close();
     }
 }

@@ -16,8 +16,8 @@ import java.util.Optional;
  *
  * @param stamp the transaction that wrote it
  * @param builtIns the signatures of PostgreSQL's functions of the same name
- * @param obstacle why it cannot be called here, if its declaration tells
- * @param sql present unless there is an obstacle
+ * @param obstacle why the dialect cannot put its body in place of a call, if its declaration tells
+ * @param sql present if there is no obstacle, or if it is in PL/pgSQL and runs as its caller
  * @param body empty also from DDL that may have outdated it until it is described again
  * @param declaration what the catalog shows. It is empty while the function is doubted.
  */
@@ -72,7 +72,7 @@ public record SourceFunction(
     public record Type(String name, boolean domain, long relation, Optional<List<SourceView.Output>> fields) {}
 
     /**
-     * What a function in the language SQL declares.
+     * What a function in SQL or PL/pgSQL declares.
      *
      * @param resultName that of its only output parameter, or empty
      * @param definer whether it runs as its owner
@@ -137,7 +137,7 @@ public record SourceFunction(
 
     /** Whether calls must wait until capture has described it again. */
     public boolean isDoubted() {
-        return obstacle.isEmpty() && body.isEmpty();
+        return (obstacle.isEmpty() || sql.isPresent()) && body.isEmpty();
     }
 
     public static List<SourceFunction> all(Attributes database) {

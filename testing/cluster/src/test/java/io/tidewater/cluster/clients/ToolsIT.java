@@ -53,7 +53,8 @@ class ToolsIT {
                 postgres.url("shop"),
                 "source.exclude_columns=patients.history",
                 "source.exclude_tables=reports.drafts",
-                "source.allow_tables=past.*");
+                "companion.programs=off",
+"source.allow_tables=past.*");
         cluster.awaitPostgres();
         owner = cluster.addresses().variables().get("TIDEWATER_LIVE_URL").replace("/live", "/shop");
         ana = cluster.run("user add", "ana", "notes", "ledger")
@@ -221,7 +222,8 @@ class ToolsIT {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            SELECT (proname, prosrc) FROM pg_proc WHERE proname IN ('net', 'band', 'everyone', 'headcount', 'private') AND prosrc IS NULL | (headcount,)
+            SELECT (proname, prosrc) FROM pg_proc WHERE proname IN ('net', 'everyone', 'headcount', 'private') AND prosrc IS NULL | (headcount,)
+            SELECT (proname, prosrc) FROM pg_proc WHERE proname = 'band' | (band,)
             SELECT proname FROM pg_proc WHERE proname IN ('net', 'everyone', 'private') | net
             SELECT polname FROM pg_policy UNION SELECT policyname FROM pg_policies | own
             SELECT count(*) FROM pg_roles WHERE rolname = 'auditors' | 0

@@ -59,8 +59,8 @@ class DialectIT {
             verdicts.save(Path.of(
                     "target", "differential", "%s-%s-%s.txt".formatted(name, zone.replaceFirst(".*/", ""), executor)));
             assertThat(verdicts.wrong()).isEmpty();
-            // Unlike the dialect's own tests, a real mirror learns of the source's collations.
-            assertThat(verdicts.refusedQueries()).isSubsetOf(Corpus.refusedAmong(queries, zone));
+            // The companion answers what the dialect refuses, if the node can split it into tokens.
+            assertThat(verdicts.refusedQueries()).allMatch(query -> query.contains(" UESCAPE "));
             return verdicts;
         }
     }

@@ -69,7 +69,8 @@ class FunctionsIT {
                 postgres.url("postgres"),
                 "source.exclude_columns=orgs.secret",
                 "source.exclude_tables=vault",
-                "source.allow_tables=*",
+                "companion.programs=off",
+"source.allow_tables=*",
                 "source.allow_columns=*");
         cluster.awaitPostgres();
         live = cluster.mirror("live");

@@ -113,7 +113,7 @@ class RareFormsIT {
                     "SELECT count(DISTINCT e) FROM t",
                     "TABLE exact",
                     "TABLE blind");
-            assertRefused("TABLE pairs", "TABLE cases");
+            assertSame("TABLE pairs", "TABLE cases");
         }
     }
 
@@ -725,7 +725,6 @@ class RareFormsIT {
     }
 
     @Test
-    @KnownBug(value = "Only the outermost select list passes stored text through", failsWith = "dimension")
     void anArrayOfSeveralDimensionsIsSelectedThroughASubquery() throws SQLException {
         assertSame("SELECT cells FROM (SELECT * FROM grids) g");
     }
@@ -752,7 +751,7 @@ class RareFormsIT {
     @Test
     void anOidvectorAsAnArrayStartsAtZero() throws SQLException {
         assertSame("SELECT '10 2'::oidvector::oid[], ('10 2'::oidvector::oid[])[0]");
-        assertRefused("SELECT '10'::oidvector::oid[] = '{10}'");
+        assertSame("SELECT '10'::oidvector::oid[] = '{10}'");
     }
 
     @Test

@@ -273,7 +273,7 @@ class ViewsIT {
             assertSame("SELECT rank() OVER (ORDER BY w USING <) FROM public.words ORDER BY id");
             assertSame("SELECT w FROM public.words ORDER BY 1 USING < LIMIT 1");
         }
-        assertThat(failure(live, "TABLE as_text")).startsWith("0A000").contains("USING");
+        assertSame("TABLE as_text");
     }
 
     @Test

@@ -1,0 +1,310 @@
+package io.tidewater.companion;
+
+import static io.tidewater.pgsql.lexer.Quoting.literal;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import io.tidewater.base.Environment;
+import io.tidewater.companion.schema.Blueprint;
+import io.tidewater.companion.schema.ClosedNames;
+import io.tidewater.companion.schema.Declined;
+import io.tidewater.companion.schema.Excerpt;
+import io.tidewater.companion.schema.ObjectName;
+import io.tidewater.companion.schema.SqlText;
+import io.tidewater.companion.server.Reply;
+import io.tidewater.companion.server.Server;
+import io.tidewater.companion.server.ServerLost;
+import io.tidewater.companion.server.Workspace;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgwire.server.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the statements of one of the mirror's sessions in the companion.
+ *
+ * <p>A result is whole before its first row leaves. So if the companion ends, a statement can simply run again.
+ */
+public final class CompanionSession implements AutoCloseable {
+    private static final int MAX_ATTEMPTS = 4;
+    private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(200);
+    private static final Duration BETWEEN_SIZE_CHECKS = Duration.ofMillis(100);
+
+    /** What the source may have, though the companion lacks it. */
+    private static final Pattern LACKING = Pattern.compile(
+            "operator does not exist: .*|(type|collation|text search \\w+) .* does not exist|column .*\\b(tableoid|ctid|[xc]min|[xc]max)\"? does not exist");
+
+    /** @param fields empty if it is of a kind that returns no rows */
+    public record Shape(List<SqlType> parameters, Optional<List<Field>> fields) {}
+
+    public record Outcome(Optional<List<Field>> fields, SpooledRows rows, Result.Done done) {}
+
+    /** @param parameterTypes with 0 for each that is to be inferred */
+    public record Request(SqlText text, List<Integer> parameterTypes) {}
+
+    private interface Step<T> {
+        T run(Workspace workspace, BoundedScans scans);
+    }
+
+    private final Companion companion;
+    private final Lease lease;
+
+    public CompanionSession(Companion companion) {
+        this.companion = companion;
+        lease = new Lease(companion);
+    }
+
+    public boolean hasTemporaryTables() {
+        return !lease.names().isEmpty();
+    }
+
+    public TemporaryUse useIn(SqlText text) {
+        return new TemporaryUse(text, lease.names());
+    }
+
+    public Shape describe(Asker asker, Request request) {
+        return attempt(asker, request.text, false, (workspace, _) -> {
+            Reply reply = workspace.link().describe(request.text.forCompanion(), request.parameterTypes);
+            return new Shape(
+                    reply.parameterTypes().stream().map(workspace::type).toList(), fields(asker, workspace, reply));
+        });
+    }
+
+    /** Throws 42601 if PostgreSQL cannot parse the statement. */
+    public void checkSyntax(Asker asker, String sql) {
+        attempt(asker, SqlText.of(""), false, (workspace, _) -> workspace.link().syntaxErrorIn(sql))
+                .ifPresent(error -> {
+                    throw located(error, sql, sql);
+                });
+    }
+
+    /** The columns that {@code COPY} takes of a temporary table if it lists none. */
+    public List<String> copiedColumns(Asker asker, String table) {
+        return attempt(
+                asker,
+                SqlText.of(""),
+                false,
+                (workspace, _) -> workspace
+                        .link()
+                        .column("SELECT %s.copied_columns(%s)".formatted(ObjectName.OWN_SCHEMA, literal(table))));
+    }
+
+    /** @param input for {@code COPY FROM STDIN} */
+    public Outcome run(Asker asker, Request request, List<@Nullable String> parameters, @Nullable Spool input) {
+        TemporaryUse use = useIn(request.text);
+        List<Spool> spools = new ArrayList<>();
+        try {
+            Outcome outcome = attempt(asker, request.text, use.writes(), (workspace, scans) -> {
+                Iterables.consumingIterable(spools).forEach(Spool::close);
+                Spool spool = companion.newSpool();
+                spools.add(spool);
+                parameters.stream().filter(Objects::nonNull).forEach(scans::admit);
+                long[] rows = {0};
+                Reply reply = workspace
+                        .link()
+                        .execute(
+                                request.text.forCompanion(),
+                                request.parameterTypes,
+                                parameters,
+                                row -> {
+                                    spool.write(row);
+                                    rows[0]++;
+                                },
+                                input == null ? null : input.read());
+                reply.notices()
+                        .forEach(notice -> asker.client()
+                                .notice(
+                                        notice.code().startsWith("01")
+                                                ? SqlState.WARNING
+                                                : SqlState.SUCCESSFUL_COMPLETION,
+                                        notice.getMessage()));
+                Optional<List<Field>> fields = fields(asker, workspace, reply);
+                return new Outcome(
+                        fields,
+                        new SpooledRows(
+                                fields.orElse(List.of()),
+                                spool,
+                                rows[0],
+                                Setup.printsAsUsual(asker.client().settings())),
+                        done(reply.tag()));
+            });
+            spools.clear();
+            companion.noteRun();
+            if (use.createsView()) {
+                lease.views().add(request.text);
+            }
+            return outcome;
+        } finally {
+            spools.forEach(Spool::close);
+        }
+    }
+
+    private static Result.Done done(String tag) {
+        int space = tag.lastIndexOf(' ');
+        Long rows = Longs.tryParse(tag.substring(space + 1));
+        return rows == null ? Result.Done.of(tag) : new Result.Done(tag.substring(0, space), rows);
+    }
+
+    private static Optional<List<Field>> fields(Asker asker, Workspace workspace, Reply reply) {
+        return reply.columns()
+                .map(columns -> columns.stream()
+                        .map(column -> asker.field(
+                                new ResultColumn(column.name(), workspace.type(column.type()), column.modifier())))
+                        .toList());
+    }
+
+    private <T> T attempt(Asker asker, SqlText text, boolean writes, Step<T> step) {
+        ClosedNames.check(text);
+        return companion.inTurn(asker::check, () -> {
+            for (int attempts = 1; ; attempts++) {
+                try {
+                    return once(asker, text, writes, step);
+                } catch (ServerLost e) {
+                    if (attempts == MAX_ATTEMPTS) {
+                        throw new Declined("it ends each time that it is asked (%s)".formatted(e.getMessage()), e);
+                    }
+                    asker.check();
+                    Environment.SYSTEM.sleep(BETWEEN_ATTEMPTS.multipliedBy((long) attempts * attempts));
+                }
+            }
+        });
+    }
+
+    private <T> T once(Asker asker, SqlText text, boolean writes, Step<T> step) {
+        Workspace.Key key = lease.held().orElseGet(() -> keyFor(asker));
+        var excerpt = new Excerpt(
+                asker.schema(),
+                key.template().brought(),
+                key.template().collationVersion(),
+                Sets.union(Set.of(text), lease.views()));
+        if (useIn(text).otherTargets().anyMatch(excerpt::hasRelation)) {
+            throw readOnly(text);
+        }
+        String setup = Setup.statements(asker, excerpt);
+        var scans = new BoundedScans(asker, excerpt, companion.limits().scannedRows());
+        scans.admit(text.sql());
+        return lease.use(key, asker::check, workspace -> {
+            key.server().admit(key.user(), Setup.role(asker.client()), asker::check);
+            workspace.follow(excerpt, asker::check);
+            Supplier<T> statement = () -> watched(
+                    asker,
+                    workspace,
+                    writes && !text.isKeyword(0, "drop", "truncate"),
+                    () -> workspace.link().reading(scans, () -> {
+                        try {
+                            return step.run(workspace, scans);
+                        } catch (PgException e) {
+                            throw explained(e, text, excerpt);
+                        }
+                    }));
+            return writes
+                    ? lease.write(workspace.link(), setup, statement)
+                    : lease.read(workspace.link(), setup, statement);
+        });
+    }
+
+    private static PgException readOnly(SqlText write) {
+        return PgException.readOnly(Ascii.toUpperCase(write.at(0).text()));
+    }
+
+    private Workspace.Key keyFor(Asker asker) {
+        Blueprint blueprint = asker.schema().blueprint();
+        Server server = companion.server(blueprint.version());
+        String user = asker.client().user();
+        server.admit(user, user, asker::check);
+        return new Workspace.Key(server, server.template(blueprint, asker::check), user);
+    }
+
+    /** Only the client's own statement is ever cancelled. Those around it must run, to leave the session in order. */
+    private <T> T watched(Asker asker, Workspace workspace, boolean mayGrow, Supplier<T> statement) {
+        Runnable checkSize = mayGrow ? sizeCheck(workspace) : () -> {};
+        checkSize.run();
+        var sinceSizeCheck = Stopwatch.createStarted();
+        workspace.link().checkWith(() -> {
+            asker.check();
+            if (sinceSizeCheck.elapsed().compareTo(BETWEEN_SIZE_CHECKS) > 0) {
+                checkSize.run();
+                sinceSizeCheck.reset().start();
+            }
+        });
+        try {
+            T result = statement.get();
+            checkSize.run();
+            return result;
+        } finally {
+            workspace.link().checkWith(() -> {});
+        }
+    }
+
+    private Runnable sizeCheck(Workspace workspace) {
+        long limit = companion.limits().temporaryBytes();
+        return () -> {
+            if (workspace.grownBytes() > limit) {
+                throw new PgException(
+                                SqlState.DISK_FULL,
+                                "a session's temporary tables may take %d MB".formatted(limit >> 20))
+                        .withHint("Drop or truncate some, or raise the setting companion.temp_size.");
+            }
+        };
+    }
+
+    private static RuntimeException explained(PgException error, SqlText text, Excerpt excerpt) {
+        Optional<PgException> refusal = excerpt.refusalBehind(error);
+        if (refusal.isPresent()) {
+            return refusal.get();
+        } else if (error.state() == SqlState.INSUFFICIENT_PRIVILEGE
+                && excerpt.hasRelation(error.getMessage().replaceFirst(".*? view ", ""))) {
+            return readOnly(text); // Through a temporary view.
+        } else if (LACKING.matcher(error.getMessage()).matches()) {
+            return new Declined("there " + error.getMessage(), error);
+        }
+        return located(error, text.sql(), text.forCompanion());
+    }
+
+    /** PostgreSQL counts code points, and in the text that it was sent. */
+    private static PgException located(PgException error, String written, String sent) {
+        int place = Math.min(error.position() - 1, sent.codePointCount(0, sent.length()));
+        int offset = place < 0 ? -1 : sent.offsetByCodePoints(0, place);
+        return error.at(sent.regionMatches(0, written, 0, offset) ? offset : -1);
+    }
+
+    public void begin(boolean readOnly) {
+        lease.begin(readOnly);
+    }
+
+    /** Returns what undoes the writes from now on. */
+    public Runnable savepoint() {
+        return lease.savepoint();
+    }
+
+    /** Ends the transaction even if it throws. */
+    public void endTransaction(boolean commit) {
+        lease.endTransaction(commit);
+    }
+
+    /** As part of the transaction. */
+    public void dropTemporaryTables() {
+        lease.dropTemporaryTables();
+    }
+
+    /** Ends its temporary tables. It can still be used. */
+    @Override
+    public void close() {
+        lease.endTransaction(false);
+        lease.release();
+    }
+}

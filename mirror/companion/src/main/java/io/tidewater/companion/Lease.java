@@ -1,0 +1,224 @@
+package io.tidewater.companion;
+
+import io.tidewater.companion.schema.ObjectName;
+import io.tidewater.companion.schema.SqlText;
+import io.tidewater.companion.server.Link;
+import io.tidewater.companion.server.ServerLost;
+import io.tidewater.companion.server.Workspace;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's use of a workspace, in step with that session's transactions.
+ *
+ * <pre>
+ * NONE -a statement-> BORROWED -its end-> NONE
+ * BORROWED or HELD -a write-> WRITING -COMMIT or ROLLBACK-> HELD if temporary tables remain, and otherwise NONE
+ * any -the connection ends-> NONE, and if it held anything, LOST until the client has been told
+ * </pre>
+ *
+ * A read is always rolled back, so it leaves nothing behind.
+ */
+final class Lease {
+    /** Stands for all of the client's savepoints between two writes. It is made only when the second comes. */
+    private static final class Mark {
+        @Nullable
+        String name;
+    }
+
+    private static final String STATEMENT =
+            "SAVEPOINT statement; LOCK %s.news IN ACCESS SHARE MODE; ROLLBACK TO statement;"
+                    .formatted(ObjectName.OWN_SCHEMA);
+    private static final String UNDO_STATEMENT = "ROLLBACK TO statement; RELEASE statement";
+
+    private final Companion companion;
+    private final Set<SqlText> views = new LinkedHashSet<>();
+    private @Nullable Workspace workspace;
+    private @Nullable Runnable endHold;
+    private @Nullable Mark pending;
+    private Set<String> names = Set.of();
+    private boolean writing;
+    private boolean lost;
+    private boolean readOnly;
+    private long marks;
+
+    Lease(Companion companion) {
+        this.companion = companion;
+    }
+
+    /** Of the session's temporary tables, views and indexes. */
+    Set<String> names() {
+        return names;
+    }
+
+    /** The statements that have created temporary views. What those read must stay current. */
+    Set<SqlText> views() {
+        return views;
+    }
+
+    /** Runs a step in the session's workspace, or in one that is borrowed for it. */
+    <T> T use(Workspace.Key key, Runnable check, Function<Workspace, T> step) {
+        reportLoss();
+        Workspace used = workspace != null ? workspace : companion.borrow(key, check);
+        workspace = used;
+        try {
+            return step.apply(used);
+        } catch (ServerLost e) {
+            abandon();
+            reportLoss();
+            throw e;
+        } finally {
+            if (used.link().isClosed()) {
+                abandon();
+            } else if (endHold == null) {
+                release();
+            }
+        }
+    }
+
+    /** The key of the workspace that the session holds. */
+    Optional<Workspace.Key> held() {
+        return Optional.ofNullable(workspace).map(Workspace::key);
+    }
+
+    <T> T read(Link link, String setup, Supplier<T> statement) {
+        try {
+            link.run((writing ? STATEMENT + "SET LOCAL transaction_read_only = on;" : "BEGIN READ ONLY;") + setup);
+            return statement.get();
+        } finally {
+            undo(link, writing ? UNDO_STATEMENT : "ROLLBACK");
+        }
+    }
+
+    <T> T write(Link link, String setup, Supplier<T> statement) {
+        endHold = endHold != null ? endHold : companion.hold();
+        String begin = writing ? "" : readOnly ? "BEGIN READ ONLY;" : "BEGIN;";
+        writing = true;
+        if (pending != null) {
+            pending.name = "mark_" + ++marks;
+            begin += "SAVEPOINT " + pending.name + ";";
+            pending = null;
+        }
+        link.run(begin + STATEMENT);
+        T result;
+        try {
+            link.run(setup);
+            result = statement.get();
+        } catch (RuntimeException e) {
+            undo(link, UNDO_STATEMENT);
+            throw e;
+        }
+        runAndList(link, "RELEASE statement");
+        return result;
+    }
+
+    private static void undo(Link link, String command) {
+        if (!link.isClosed()) {
+            link.run(command);
+        }
+    }
+
+    private void runAndList(Link link, String command) {
+        names = Set.copyOf(link.column("%s; SELECT %s.temporary_names()".formatted(command, ObjectName.OWN_SCHEMA)));
+    }
+
+    void begin(boolean onlyReads) {
+        readOnly = onlyReads;
+    }
+
+    /** Returns what undoes the writes from now on. */
+    Runnable savepoint() {
+        Mark mark = pending != null ? pending : new Mark();
+        pending = mark;
+        return () -> {
+            if (mark.name != null && writing) {
+                unlessLost(link -> runAndList(link, "ROLLBACK TO " + mark.name));
+            }
+        };
+    }
+
+    void endTransaction(boolean commit) {
+        pending = null;
+        if (!writing) {
+            return;
+        }
+        try {
+            unlessLost(link -> link.run(commit ? "COMMIT" : "ROLLBACK"));
+            if (commit) {
+                reportLoss();
+            }
+        } finally {
+            writing = false;
+            unlessLost(link -> runAndList(link, ""));
+            if (names.isEmpty()) {
+                release();
+            }
+        }
+    }
+
+    void dropTemporaryTables() {
+        unlessLost(link -> write(link, "", () -> link.run("DISCARD TEMP")));
+        if (lost && !writing) {
+            release();
+        }
+    }
+
+    private void unlessLost(Consumer<Link> step) {
+        try {
+            if (workspace != null) {
+                step.accept(workspace.link());
+            }
+        } catch (ServerLost _) {
+            abandon();
+        }
+    }
+
+    /** A transaction that has lost its writes can only be rolled back. */
+    private void reportLoss() {
+        if (lost) {
+            lost = writing;
+            names = Set.of();
+            throw new PgException(
+                            SqlState.IO_ERROR,
+                            "this session's temporary tables are gone, since the companion that held them has ended")
+                    .withHint("Create them again.");
+        }
+    }
+
+    private void abandon() {
+        if (workspace != null) {
+            lost = endHold != null;
+            workspace.close();
+            forgetWorkspace();
+        }
+    }
+
+    /** Ends all temporary tables. No transaction may be open. */
+    void release() {
+        unlessLost(link -> link.run("DISCARD ALL"));
+        if (workspace != null && workspace.isWorn(endHold != null)) {
+            workspace.close();
+        } else if (workspace != null) {
+            companion.giveBack(workspace);
+        }
+        forgetWorkspace();
+        names = Set.of();
+        lost = false;
+    }
+
+    private void forgetWorkspace() {
+        workspace = null;
+        views.clear();
+        if (endHold != null) {
+            endHold.run();
+            endHold = null;
+        }
+    }
+}

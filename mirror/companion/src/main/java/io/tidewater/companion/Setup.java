@@ -1,0 +1,118 @@
+package io.tidewater.companion;
+
+import static io.tidewater.pgsql.lexer.Quoting.identifier;
+import static io.tidewater.pgsql.lexer.Quoting.literal;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import io.tidewater.base.Json;
+import io.tidewater.companion.schema.Excerpt;
+import io.tidewater.pgsql.codec.IntervalStyle;
+import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgwire.server.Client;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Gives the companion's session the role and the settings of the mirror's, for one statement. */
+final class Setup {
+    private static final Set<Convention> LOCALES =
+            EnumSet.of(Convention.MONEY_LOCALE, Convention.NUMBER_LOCALE, Convention.TIME_LOCALE);
+    private static final Set<Convention> COPIED =
+            EnumSet.complementOf(EnumSet.of(Convention.SEARCH_PATH, Convention.ISOLATION));
+
+    /** {@code SHOW} knows these, though they are no settings of the session. */
+    private static final List<String> COMPUTED =
+            List.of(SessionSettings.ROLE, "session_authorization", "transaction_isolation", "transaction_read_only");
+
+    private Setup() {}
+
+    static String role(Client client) {
+        String role = client.settings().role();
+        return role.equals(SessionSettings.NO_ROLE) ? client.user() : role;
+    }
+
+    static String statements(Asker asker, Excerpt excerpt) {
+        SessionSettings settings = asker.client().settings();
+        Map<String, String> values = new LinkedHashMap<>();
+        for (Convention convention : COPIED) {
+            String value = settings.get(convention.setting());
+            // Under other values of these two, the node and PostgreSQL would read the same text differently.
+            boolean mustBeUsual = convention == Convention.CONFORMING_STRINGS || convention == Convention.ARRAY_NULLS;
+            if (!matters(convention, value, excerpt)) {
+                continue; }
+if (value.equals(Convention.UNKNOWN) || (mustBeUsual && !convention.follows(value))) {
+                throw convention.refusal(value);
+            }
+values.put(convention.setting(), value);
+        }
+
+        values.put("xmloption", settings.get("xmloption"));
+        Map<String, String> shown = shown(asker);
+        values.putAll(Maps.filterKeys(shown, name -> name.matches("pg_trgm\\.\\w+")));
+        values.put("mirror.settings", Json.text(shown));
+        asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
+        return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
+                        .formatted(
+                                identifier(role(asker.client())),
+                                Excerpt.searchPath(asker.schema().catalog()))
+                + values.entrySet().stream()
+                        .map(value ->
+                                "SET LOCAL %s = %s;".formatted(identifier(value.getKey()), literal(value.getValue())))
+                        .collect(joining());
+    }
+
+    /** A locale or configuration that the machine lacks should cost only the statements that need it. */
+    private static boolean matters(Convention convention, String value, Excerpt excerpt) {
+        if (convention == Convention.TEXT_SEARCH) {
+            return value.startsWith("pg_catalog.")
+                    || excerpt.mentions(
+                            "to_tsvector",
+                            "to_tsquery",
+                            "plainto_tsquery",
+                            "phraseto_tsquery",
+                            "websearch_to_tsquery",
+                            "ts_headline");
+        }
+        return !LOCALES.contains(convention)
+                || excerpt.mentions("money", "to_char", "to_number", "to_date", "to_timestamp");
+    }
+
+    private static Map<String, String> shown(Asker asker) {
+        SessionSettings settings = asker.client().settings();
+        Map<String, String> shown = new HashMap<>();
+        settings.all().forEach((name, value) -> shown.put(Ascii.toLowerCase(name), value));
+        settings.customNames().forEach(name -> shown.put(name, settings.get(name)));
+        COMPUTED.forEach(name -> shown.put(name, asker.client().show(name)));
+        shown.put("tidewater.position", asker.facts().getOrDefault("position", ""));
+        return shown;
+    }
+
+    /** Tells whether a column's binary form can be made from what the companion prints under these settings. */
+    static Predicate<Field> printsAsUsual(SessionSettings settings) {
+        Set<PgType> restyled = EnumSet.noneOf(PgType.class);
+        if (!Convention.DATE_STYLE.follows(settings.get(Convention.DATE_STYLE.setting()))) {
+            restyled.addAll(List.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ));
+        }
+        if (!Convention.FLOAT_DIGITS.follows(settings.get(Convention.FLOAT_DIGITS.setting()))) {
+            restyled.addAll(List.of(PgType.FLOAT4, PgType.FLOAT8));
+        }
+        if (settings.state().inputStyle().intervals() == IntervalStyle.SQL_STANDARD) {
+            restyled.add(PgType.INTERVAL);
+        }
+        return field -> field.printed() != null
+                ? restyled.isEmpty()
+                : !restyled.contains(
+                        field.type().base().isArray()
+                                ? field.type().base().element()
+                                : field.type().base());
+    }
+}

@@ -1,0 +1,92 @@
+package io.tidewater.companion;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.RowWriter;
+import io.tidewater.pgwire.server.Result;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The whole result of a statement, as the companion printed it. It outlives the companion. */
+public final class SpooledRows implements Result.Rows {
+    private final List<Field> fields;
+    private final Spool spool;
+    private final DataInputStream in;
+    private final long count;
+    private final Predicate<Field> isPrintedAsUsual;
+    private byte[] cell = new byte[256];
+    private long taken;
+
+    /** @param spool has the bodies of so many DataRow messages */
+    SpooledRows(List<Field> fields, Spool spool, long count, Predicate<Field> isPrintedAsUsual) {
+        this.fields = fields;
+        this.spool = spool;
+        this.count = count;
+        this.isPrintedAsUsual = isPrintedAsUsual;
+        in = new DataInputStream(spool.read());
+    }
+
+    public long taken() {
+        return taken;
+    }
+
+    /** Passes over a row, or returns false at the end. */
+    public boolean skip() {
+        return take(null);
+    }
+
+    @Override
+    public boolean next(RowWriter row) {
+        return take(row);
+    }
+
+    private boolean take(@Nullable RowWriter row) {
+        if (taken == count) {
+            return false;
+        }
+        try {
+            in.skipNBytes(Short.BYTES);
+            for (Field field : fields) {
+                int length = in.readInt();
+                cell = length > cell.length ? new byte[length] : cell;
+                in.readFully(cell, 0, Math.max(length, 0));
+                if (row != null) {
+                    write(field, length, row);
+                }
+            }
+        } catch (IOException e) {
+            throw Spool.failure(e);
+        }
+        taken++;
+        return true;
+    }
+
+    private void write(Field field, int length, RowWriter row) {
+        if (length < 0) {
+            row.writeNull();
+        } else if (!row.wantsBinary()) {
+            row.writePrinted(cell, 0, length);
+        } else if (!isPrintedAsUsual.test(field)) {
+            throw PgException.unsupported(
+                    "the binary form of column \"%s\" under this session's styles of printing".formatted(field.name()));
+        } else if (field.type().isLong()
+                || field.type().isFixedNumeric()
+                || field.type().base() == PgType.UUID
+                || field.type().base() == PgType.BYTEA) {
+            row.writeText(new String(cell, 0, length, UTF_8));
+        } else {
+            row.writeBytes(cell, 0, length);
+        }
+    }
+
+    @Override
+    public void close() {
+        spool.close();
+    }
+}

@@ -1,0 +1,246 @@
+package io.tidewater.companion.schema;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.collation.Collation;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.table.schema.SourceRoutine;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The part of the source's schema that some statements can reach. Any word counts as a name, also in the bodies of the
+ * functions that words name. So its size depends on those texts, and not on the source.
+ *
+ * <p>A word may well mean something else. So an object that may not be used refuses nothing by itself: a stand-in takes
+ * its name, and PostgreSQL fails if it comes to use that.
+ */
+public final class Excerpt {
+    /** These run the queries that their arguments spell. */
+    private static final Pattern RUNS_ARGUMENTS = Pattern.compile("crosstab[234]?|ts_stat");
+
+    /** Keywords such as IN, BETWEEN and LIKE stand for these. */
+    private static final List<String> IMPLIED_ROUTINES =
+            List.of(SourceRoutine.CAST, "=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~");
+
+    private static final Set<SqlState> OF_STAND_INS = Set.of(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            SqlState.WRONG_OBJECT_TYPE,
+            SqlState.UNDEFINED_FUNCTION,
+            SqlState.UNDEFINED_OBJECT);
+
+    private static final Set<SqlState> OF_WRONG_TYPES = Set.of(
+            SqlState.DATATYPE_MISMATCH,
+            SqlState.UNDEFINED_FUNCTION,
+            SqlState.CANNOT_COERCE,
+            SqlState.WRONG_OBJECT_TYPE);
+
+    final SourceSchema source;
+    final TypeDeclarations types = new TypeDeclarations(this);
+    final CollationDeclarations collations;
+
+    private final RelationDeclarations relations = new RelationDeclarations(this);
+    private final FunctionDeclarations functions = new FunctionDeclarations(this);
+    private final Set<String> brought;
+    private final Set<ObjectName> names = new HashSet<>();
+    private final Map<ObjectName, Declaration> declarations = new LinkedHashMap<>();
+    private final Map<String, PgException> refusals = new LinkedHashMap<>();
+    private final List<SqlText> texts = new ArrayList<>();
+    private final Set<String> words = new HashSet<>();
+
+    /**
+     * @param brought the types, operators and casts of the companion's extensions
+     * @param collationVersion of the companion's default collation
+     * @throws Declined if the statements might mean something else in the companion
+     */
+    public Excerpt(SourceSchema source, Set<String> brought, String collationVersion, Collection<SqlText> statements) {
+        this.source = source;
+        this.brought = brought;
+        collations = new CollationDeclarations(source.catalog().collations(), collationVersion);
+        statements.forEach(statement -> read(statement, source.catalog()));
+        hideTypes();
+        relations.check(texts);
+        functions.check(relations.haveDomains());
+        checkRoutines();
+    }
+
+    /** As SET takes it. An empty name finds nothing. */
+    public static String searchPath(Catalog catalog) {
+        return Stream.concat(catalog.searchedSchemas().stream(), Stream.of(""))
+                .map(Quoting::literal)
+                .collect(joining(", "));
+    }
+
+    /** All that it has looked up. One without a declaration must mean nothing. */
+    public Set<ObjectName> names() {
+        return names;
+    }
+
+    /** Each comes after those that it needs. */
+    public Map<ObjectName, Declaration> declarations() {
+        return declarations;
+    }
+
+    public boolean hasRelation(String name) {
+        return relations.has(name);
+    }
+
+    /** Whether one of these is a word of some text, or the type of a column. */
+    public boolean mentions(String... any) {
+        return Arrays.stream(any).anyMatch(word -> words.contains(word) || types.usesBuiltIn(word));
+    }
+
+    boolean hasWord(String word) {
+        return words.contains(word);
+    }
+
+    /** The collations under which the companion is known to treat only some characters as the source does. */
+    public Set<Collation> partlyProven() {
+        return collations.partlyProven();
+    }
+
+    /** The reason behind an error that PostgreSQL has raised over a stand-in. */
+    public Optional<PgException> refusalBehind(PgException error) {
+        if (error.state() == SqlState.GROUPING_ERROR) {
+            return functions.refusedAggregate();
+        } else if (OF_WRONG_TYPES.contains(error.state())
+                && relations.namedUnusableColumn().isPresent()) {
+            return relations.namedUnusableColumn();
+        }
+        return refusals.entrySet().stream()
+                .filter(refusal -> OF_STAND_INS.contains(error.state())
+                        && Pattern.compile("(?<!\\w)" + Pattern.quote(refusal.getKey()) + "(?!\\w)")
+                                .matcher(error.getMessage())
+                                .find())
+                .map(Map.Entry::getValue)
+                .findFirst();
+    }
+
+    void refuse(ObjectName name, PgException reason) {
+        refusals.putIfAbsent(name.name(), reason);
+    }
+
+    /** Declares whatever a text may name under a catalog's search path, and returns those names. */
+    @CanIgnoreReturnValue
+    Set<ObjectName> read(SqlText text, Catalog under) {
+        texts.add(text);
+        Set<ObjectName> found = new HashSet<>();
+        List<String> path = under.searchedSchemas();
+        text.words().forEach(index -> {
+            String word = text.at(index).text();
+            words.add(word);
+            Optional<String> qualifier = text.qualifier(index);
+            for (String schema : qualifier.map(List::of).orElse(path)) {
+                need(ObjectName.type(schema, word), found);
+            }
+            // A function of a row can be called as if it were a column.
+            if (text.isCall(index) || text.at(index - 1).isSymbol(".")) {
+                Stream.concat(qualifier.stream(), Stream.concat(Stream.of("pg_catalog"), path.stream()))
+                        .forEach(schema -> {
+                            var name = new ObjectName(ObjectName.Space.FUNCTION, schema, word);
+                            if (need(name, found)) {
+                                functions.readBodies(name, under);
+                            }
+                        });
+            }
+            if (text.isKeyword(index - (qualifier.isPresent() ? 3 : 1), "collate")
+                    && !text.at(index + 1).isSymbol(".")) {
+                need(collations.named(qualifier.orElse(null), word), found);
+            }
+            if (text.isCall(index) && RUNS_ARGUMENTS.matcher(word).matches()) {
+                readArguments(text, index, under);
+            }
+        });
+        return found;
+    }
+
+    private void readArguments(SqlText text, int call, Catalog under) {
+        for (int index = call + 2; !text.at(index).isSymbol(")"); index++) {
+            if (text.at(index).kind() == Token.Kind.STRING) {
+                SqlText query = SqlText.of(text.at(index).text());
+                ClosedNames.check(query);
+                read(query, under);
+            } else if (!text.at(index).isSymbol(",")) {
+                throw new Declined("the arguments of %s are not plain strings"
+                        .formatted(text.at(call).text()));
+            }
+        }
+    }
+
+    /** Declares a name unless that is done, and adds it to the needs. False if it means nothing. */
+    @CanIgnoreReturnValue
+    boolean need(ObjectName name, Set<ObjectName> needs) {
+        if (names.add(name)) {
+            Optional<Declaration> declaration = switch (name.kind()) {
+                case TYPE ->
+                    name.schema().equals("pg_catalog")
+                            ? Optional.empty()
+                            : relations.of(name).or(() -> types.of(name));
+                case FUNCTION -> functions.of(name);
+                case COLLATION -> collations.of(name);
+            };
+            declaration.ifPresent(it -> declarations.put(name, it));
+        }
+        boolean exists = declarations.containsKey(name);
+        if (exists) {
+            needs.add(name);
+        }
+        return exists;
+    }
+
+    /** An enum's labels tell of its tables. So naming a type is not enough: the user must have been shown it, or something that has it. */
+    private void hideTypes() {
+        Set<ObjectName> needed = new HashSet<>(functions.namedByBodies());
+        for (ObjectName name : List.copyOf(declarations.keySet()).reversed()) {
+            if (!needed.contains(name) && types.isHidden(name)) {
+                declarations.remove(name);
+            } else {
+                needed.addAll(requireNonNull(declarations.get(name)).needs());
+            }
+        }
+    }
+
+    boolean isBrought(ObjectName type) {
+        return brought.contains(type.schema() + "." + type.name());
+    }
+
+    /** The companion lacks the source's own operators and casts, and might quietly choose others. */
+    private void checkRoutines() {
+        Stream<String> symbols = texts.stream()
+                .flatMap(text -> text.tokens().stream())
+                .filter(token -> token.kind() == Token.Kind.SYMBOL)
+                .map(Token::text);
+        Stream.concat(IMPLIED_ROUTINES.stream(), symbols).distinct().forEach(name -> {
+            for (SourceRoutine routine : source.catalog().routines(name)) {
+                String operands = routine.parameters().stream()
+                        .map(type -> type.schema() + "." + type.name() + (type.array() ? "[]" : ""))
+                        .collect(joining(" "));
+                if (!brought.contains(name + " " + operands)
+                        && routine.parameters().stream().allMatch(this::exists)) {
+                    throw new Declined(
+                            "the source has its own %s for %s".formatted(name, operands.replace(" ", " and ")));
+                }
+            }
+        });
+    }
+
+    private boolean exists(SourceRoutine.Type type) {
+        ObjectName name = ObjectName.type(type.schema(), type.name());
+        return type.schema().equals("pg_catalog") || isBrought(name) || declarations.containsKey(name);
+    }
+}

@@ -1,0 +1,261 @@
+package io.tidewater.companion.schema;
+
+import static io.tidewater.pgsql.lexer.Quoting.identifier;
+import static io.tidewater.pgsql.lexer.Quoting.literal;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The source's functions. All overloads of a name are declared, so that PostgreSQL chooses as the source does. */
+final class FunctionDeclarations {
+    private static final Pattern HARMLESS_SETTING = Pattern.compile(
+            "search_path|work_mem|jit.*|enable_.*|.*_cost|.*_timeout|plan_cache_mode|.*_collapse_limit|max_parallel.*|client_min_messages");
+
+    private final Excerpt excerpt;
+    private final Map<ObjectName, List<SourceFunction>> callable = new HashMap<>();
+    private final Set<List<Object>> bodiesRead = new HashSet<>();
+    private final Set<ObjectName> namedByBodies = new HashSet<>();
+    private final Set<String> overloadedByDomain = new HashSet<>();
+    private Optional<PgException> refusedAggregate = Optional.empty();
+
+    FunctionDeclarations(Excerpt excerpt) {
+        this.excerpt = excerpt;
+    }
+
+    /** The stand-in of an aggregate is a plain function, which PostgreSQL finds misplaced. */
+    Optional<PgException> refusedAggregate() {
+        return refusedAggregate;
+    }
+
+    Set<ObjectName> namedByBodies() {
+        return namedByBodies;
+    }
+
+    void check(boolean columnsHaveDomains) {
+        if (columnsHaveDomains && !overloadedByDomain.isEmpty()) {
+            throw new Declined("the domain of a column may decide among the functions called "
+                    + overloadedByDomain.iterator().next());
+        }
+    }
+
+    Optional<Declaration> of(ObjectName name) {
+        List<SourceFunction> overloads = excerpt.source.functions().named(name.name());
+        Set<ObjectName> needs = new HashSet<>();
+        String sql = overloads.stream()
+                .filter(function -> function.namespace().equals(name.schema()))
+                .sorted(Comparator.comparingLong(SourceFunction::oid))
+                .map(function -> declare(name, function, needs))
+                .collect(joining());
+        if (overloads.stream()
+                .anyMatch(function -> overloads.size() + function.builtIns().size() > 1
+                        && function.signature().parameters().stream()
+                                .anyMatch(parameter -> parameter.type().domain()))) {
+            overloadedByDomain.add(name.name());
+        }
+        return Optional.of(new Declaration(sql, needs)).filter(_ -> !sql.isEmpty());
+    }
+
+    /** A quoted body finds its names by the search path of each caller. */
+    void readBodies(ObjectName name, Catalog caller) {
+        for (SourceFunction function : callable.getOrDefault(name, List.of())) {
+            Catalog within = caller.sourceFunctions().orElseThrow().within(function, Actor.SESSION);
+            if (bodiesRead.add(List.of(function.oid(), within.searchedSchemas()))) {
+                namedByBodies.addAll(excerpt.read(textOf(function).text(), within));
+            }
+        }
+    }
+
+    private String declare(ObjectName name, SourceFunction function, Set<ObjectName> needs) {
+        SourceFunction.Declaration declared =
+                function.declaration().orElseThrow(() -> FunctionCatalog.outdated(function));
+        if (function.extension()
+                .filter(excerpt.source.blueprint().extensions()::containsKey)
+                .isPresent()) {
+            requirePrivileges(function);
+            return "";
+        }
+        function.signature().parameters().forEach(parameter -> excerpt.types.learn(parameter.type()));
+        function.sql().ifPresent(sql -> excerpt.types.learn(sql.result()));
+        Optional<String> lacking = Stream.concat(
+                        declared.arguments().stream().map(SourceFunction.Argument::type), Stream.of(declared.result()))
+                .filter(type -> !exists(type, needs))
+                .map(SourceFunction.Declared::name)
+                .findFirst();
+        try {
+            requirePrivileges(function);
+            Optional<String> obstacle =
+                    obstacle(function).or(() -> lacking.map(type -> "the companion lacks the type " + type));
+            if (obstacle.isPresent()) {
+                throw FunctionCatalog.refusal(function, obstacle.get());
+            }
+            String sql = definition(name, function, declared, needs);
+            callable.computeIfAbsent(name, _ -> new ArrayList<>()).add(function);
+            return sql;
+        } catch (PgException e) {
+            if (needs.stream().anyMatch(excerpt.types::isHidden)) {
+                throw e; // Its stand-in would show those types.
+            }
+            excerpt.refuse(name, e);
+            if ("a".equals(declared.catalog().get("prokind"))) {
+                refusedAggregate = Optional.of(e);
+            }
+            return standIn(name, function, declared, lacking.isEmpty(), needs);
+        }
+    }
+
+    private boolean exists(SourceFunction.Declared type, Set<ObjectName> needs) {
+        return type.builtInOid() != 0
+                ? !type.name().matches("internal|cstring|\"any\"")
+                : excerpt.types.spell(SqlType.parse(type.name()), -1, needs).isPresent();
+    }
+
+    private void requirePrivileges(SourceFunction function) {
+        excerpt.source.catalog().requireSchemaOf(function.oid(), function.namespace(), Actor.SESSION);
+        excerpt.source.catalog().requireExecute(function.oid(), function.name(), Actor.SESSION);
+    }
+
+    private Optional<String> obstacle(SourceFunction function) {
+        if (function.declaration()
+                .filter(declared -> "true".equals(declared.catalog().get("prosecdef")))
+                .isPresent()) {
+            return Optional.of("it is SECURITY DEFINER, and the companion reads only as the user");
+        } else if (function.sql().isEmpty()) {
+            return function.obstacle();
+        }
+        SourceView.Definition body = function.body()
+                .orElseThrow(() -> FunctionCatalog.outdated(function))
+                .definition();
+        FunctionCatalog all = excerpt.source.functions();
+        return body.omission()
+                .or(() -> function.sql().get().settings().keySet().stream()
+                        .filter(HARMLESS_SETTING.asMatchPredicate().negate())
+                        .findFirst()
+                        .map(setting -> "it sets " + setting))
+                .or(() -> textOf(function).obstacle())
+                .or(() -> ClosedNames.firstIn(SqlText.of(
+                                String.join(",", function.body().get().defaults())))
+                        .map(name -> "it uses " + name))
+                .or(() -> Optional.of("something that it uses has just changed")
+                        .filter(_ -> BoundNames.haveChanged(
+                                textOf(function).text(), all.inputs(function), body.calls(), all)));
+    }
+
+    private static FunctionText textOf(SourceFunction function) {
+        return new FunctionText(
+                SqlText.of(function.body().orElseThrow().definition().query().orElseThrow()),
+                function.obstacle().isPresent());
+    }
+
+    private String definition(
+            ObjectName name, SourceFunction function, SourceFunction.Declaration declared, Set<ObjectName> needs) {
+        SourceFunction.Body body = function.body().orElseThrow();
+        SourceFunction.Sql options = function.sql().orElseThrow();
+        FunctionText text = textOf(function);
+        List<SqlText> defaults = body.defaults().stream().map(SqlText::of).toList();
+        Stream.concat(defaults.stream(), Stream.of(text.text()).filter(_ -> !body.quoted()))
+                .forEach(bound -> needs.addAll(excerpt.read(bound, excerpt.source.catalog())));
+        excerpt.source
+                .functions()
+                .inputs(function)
+                .forEach(input -> excerpt.source
+                        .describe()
+                        .accept("SELECT 1 FROM "
+                                + ObjectName.type(
+                                                input.now().schema(),
+                                                input.now().name())
+                                        .quoted()));
+        String volatility = switch (declared.catalog().getOrDefault("provolatile", "v")) {
+            case "i" -> "IMMUTABLE";
+            case "s" -> "STABLE";
+            default -> "VOLATILE";
+        };
+        String path = options.settings().containsKey("search_path")
+                ? "SET search_path = "
+                        + Excerpt.searchPath(excerpt.source.functions().within(function, Actor.SESSION))
+                : "";
+        return "CREATE FUNCTION %s LANGUAGE %s %s %s %s %s;"
+                .formatted(
+                        heading(name, declared, Lists.transform(defaults, SqlText::forCompanion)),
+                        text.procedural() ? "plpgsql" : "sql",
+                        volatility,
+                        options.strict() ? "STRICT" : "",
+                        path,
+                        body.quoted() ? "AS " + literal(text.forCompanion()) : text.forCompanion());
+    }
+
+    /** None is needed if no value here can have the type of one of its parameters. */
+    private String standIn(
+            ObjectName name,
+            SourceFunction function,
+            SourceFunction.Declaration declared,
+            boolean hasAllTypes,
+            Set<ObjectName> needs) {
+        List<SourceFunction.Argument> inputs = arguments(declared, "ibv");
+        if (!inputs.stream().allMatch(input -> exists(input.type(), needs))) {
+            return "";
+        }
+        List<String> defaults =
+                Collections.nCopies(inputs.size() - function.signature().required(), "NULL");
+        return "CREATE FUNCTION %s LANGUAGE plpgsql AS ''; REVOKE EXECUTE ON FUNCTION %s (%s) FROM PUBLIC;"
+                .formatted(
+                        hasAllTypes
+                                ? heading(name, declared, defaults)
+                                : "%s (%s) RETURNS text".formatted(name.quoted(), list(inputs, defaults)),
+                        name.quoted(),
+                        list(inputs, List.of()));
+    }
+
+    private static String heading(ObjectName name, SourceFunction.Declaration declared, List<String> defaults) {
+        List<SourceFunction.Argument> columns = arguments(declared, "t");
+        String result = columns.isEmpty()
+                ? ("true".equals(declared.catalog().get("proretset")) ? "SETOF " : "")
+                        + declared.result().name()
+                : "TABLE (" + list(columns, List.of()) + ")";
+        return "%s (%s) RETURNS %s".formatted(name.quoted(), list(arguments(declared, "ibvo"), defaults), result);
+    }
+
+    private static List<SourceFunction.Argument> arguments(SourceFunction.Declaration declared, String modes) {
+        return declared.arguments().stream()
+                .filter(argument -> modes.indexOf(argument.mode()) >= 0)
+                .toList();
+    }
+
+    /** @param defaults of the last inputs */
+    private static String list(List<SourceFunction.Argument> arguments, List<String> defaults) {
+        Deque<String> left = new ArrayDeque<>(defaults);
+        Deque<String> spelt = new ArrayDeque<>();
+        for (SourceFunction.Argument argument : arguments.reversed()) {
+            String mode = switch (argument.mode()) {
+                case 'o' -> "OUT ";
+                case 'b' -> "INOUT ";
+                case 'v' -> "VARIADIC ";
+                default -> "";
+            };
+            spelt.addFirst(mode
+                    + (argument.name().isEmpty() ? "" : identifier(argument.name()) + " ")
+                    + argument.type().name()
+                    + (argument.mode() == 'o' || left.isEmpty() ? "" : " DEFAULT " + left.removeLast()));
+        }
+        return String.join(", ", spelt);
+    }
+}

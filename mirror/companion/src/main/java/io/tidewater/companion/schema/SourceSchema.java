@@ -1,0 +1,26 @@
+package io.tidewater.companion.schema;
+
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.pgsql.type.UserType;
+import io.tidewater.table.schema.Attributes;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The source's objects at one position, as one user sees them.
+ *
+ * @param catalog one that checks grants
+ * @param describe throws as the mirror would if the user prepared this query
+ * @param showsType whether the user's catalog lists one of the source's own types
+ */
+public record SourceSchema(
+        Catalog catalog,
+        Attributes database,
+        Blueprint blueprint,
+        Consumer<String> describe,
+        Predicate<UserType> showsType) {
+    FunctionCatalog functions() {
+        return catalog.sourceFunctions().orElseThrow();
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidewater.companion.schema;
+
+import static io.tidewater.pgsql.lexer.Quoting.identifier;
+
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Token;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** A statement or a function's body, as mere tokens. No parser here knows all that PostgreSQL accepts. */
+public record SqlText(String sql, List<Token> tokens) {
+    private static final Token NONE = new Token(Token.Kind.END, "", 0, 0);
+
+    /** template.sql has a function for each, which tells of the mirror's session. */
+    private static final Set<String> SESSION_KEYWORDS = Set.of(
+            "current_timestamp", "localtimestamp", "current_date", "current_time", "localtime", "current_catalog");
+
+    public static SqlText of(String sql) {
+        return new SqlText(sql, Lexer.tokenize(sql));
+    }
+
+    /** Beyond either end it is a token that matches nothing. */
+    public Token at(int index) {
+        return index >= 0 && index < tokens.size() ? tokens.get(index) : NONE;
+    }
+
+    public boolean isKeyword(int index, String... anyOf) {
+        return at(index).kind() == Token.Kind.WORD
+                && Arrays.asList(anyOf).contains(at(index).text());
+    }
+
+    /** The places of its names and keywords. */
+    public IntStream words() {
+        return IntStream.range(0, tokens.size()).filter(index -> at(index).isIdentifier());
+    }
+
+    /** The name before the dot before a name. */
+    public Optional<String> qualifier(int index) {
+        return at(index - 1).isSymbol(".") && at(index - 2).isIdentifier()
+                ? Optional.of(at(index - 2).text())
+                : Optional.empty();
+    }
+
+    boolean isCall(int index) {
+        return at(index + 1).isSymbol("(");
+    }
+
+    /** With calls in place of keywords such as {@code current_date}, which would tell of the companion's own transaction. */
+    public String forCompanion() {
+        return replacing(index -> SESSION_KEYWORDS.contains(at(index).text())
+                        && !isKeyword(index - 1, "as")
+                        && !at(index - 1).isSymbol(".")
+                ? Optional.of(identifier(at(index).text()) + "()"
+                        + (isCall(index) ? "::" + typeOf(at(index).text()) : ""))
+                : Optional.empty());
+    }
+
+    private static String typeOf(String keyword) {
+        return keyword.replaceFirst("current_(.*)", "$1tz").replace("local", "");
+    }
+
+    /** @param replacement is asked about each word without quotes */
+    String replacing(IntFunction<Optional<String>> replacement) {
+        var text = new StringBuilder();
+        int copied = 0;
+        for (int index = 0; index < tokens.size(); index++) {
+            Optional<String> other = at(index).kind() == Token.Kind.WORD ? replacement.apply(index) : Optional.empty();
+            if (other.isPresent()) {
+                text.append(sql, copied, at(index).start()).append(other.get());
+                copied = at(index).end();
+            }
+        }
+        return text.append(sql, copied, sql.length()).toString();
+    }
+}

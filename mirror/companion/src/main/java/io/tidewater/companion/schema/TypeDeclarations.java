@@ -1,0 +1,153 @@
+package io.tidewater.companion.schema;
+
+import static io.tidewater.pgsql.lexer.Quoting.identifier;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.UserType;
+import io.tidewater.table.schema.SourceDomain;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceType;
+import io.tidewater.table.schema.SourceView;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The source's enums, domains and composite types. */
+final class TypeDeclarations {
+    private final Excerpt excerpt;
+    private final Set<ObjectName> withParts = new HashSet<>();
+    private final Set<ObjectName> plainDomains = new HashSet<>();
+    private final Set<String> builtIns = new HashSet<>();
+
+    /** What the columns and functions that were met say of their types. */
+    private final Map<ObjectName, List<String>> labels = new HashMap<>();
+
+    private final Map<ObjectName, List<SourceView.Output>> fields = new HashMap<>();
+
+    TypeDeclarations(Excerpt excerpt) {
+        this.excerpt = excerpt;
+    }
+
+    boolean usesBuiltIn(String name) {
+        return builtIns.contains(name);
+    }
+
+    /** Whether it is one that the user may not name. */
+    boolean isHidden(ObjectName name) {
+        if (!withParts.contains(name) && !plainDomains.contains(name)) {
+            return false;
+        }
+        return !excerpt.source.catalog().mayUseSchema(name.schema(), Actor.SESSION)
+                || (withParts.contains(name)
+                        && !excerpt.source
+                                .showsType()
+                                .test(new UserType(name.schema(), name.name(), false, ',', false)));
+    }
+
+    void learn(SourceFunction.Type type) {
+        if (SqlType.parse(type.name()).identity() instanceof UserType user) {
+            type.fields().ifPresent(all -> fields.put(ObjectName.type(user.schema(), user.typeName()), all));
+        }
+    }
+
+    /** How DDL names a type, if the companion can have it. */
+    Optional<String> spell(SqlType type, int modifier, Set<ObjectName> needs) {
+        SqlType scalar = type.scalar();
+        String brackets = scalar.equals(type) ? "" : "[]";
+        if (scalar.identity() instanceof UserType user) {
+            ObjectName name = ObjectName.type(user.schema(), user.typeName());
+            if (user.isEnum()) {
+                labels.putIfAbsent(name, scalar.labels());
+            }
+            return Optional.of(name.quoted() + brackets)
+                    .filter(_ -> !user.isStray() && (excerpt.isBrought(name) || excerpt.need(name, needs)));
+        }
+        String name = scalar.identity().typeName();
+        builtIns.add(name);
+        // The names in such a value would be looked up in the companion.
+        return name.matches("reg(?!config).*")
+                ? Optional.empty()
+                : Optional.of(
+                        modifier < 0
+                                ? "pg_catalog." + identifier(name) + brackets
+                                : SqlTypes.format(type.plain(), modifier));
+    }
+
+    Optional<Declaration> of(ObjectName name) {
+        if (excerpt.isBrought(name)) {
+            return Optional.empty();
+        }
+        Set<ObjectName> needs = new HashSet<>();
+        try {
+            return excerpt.source
+                    .catalog()
+                    .domain(name.schema(), name.name())
+                    .flatMap(domain -> domain(name, domain, needs))
+                    .or(() -> enumeration(name))
+                    .or(() -> composite(name, needs))
+                    .map(sql -> {
+                        (sql.startsWith("CREATE DOMAIN") && needs.isEmpty() ? plainDomains : withParts).add(name);
+                        return new Declaration(sql, needs);
+                    });
+        } catch (PgException e) {
+            excerpt.refuse(name, e);
+            return Optional.empty();
+        }
+    }
+
+    private Optional<String> enumeration(ObjectName name) {
+        return excerpt.source
+                .functions()
+                .enumeration(name.schema(), name.name())
+                .map(SqlType::labels)
+                .or(() -> Optional.ofNullable(labels.get(name)))
+                .filter(all -> !all.isEmpty())
+                .map(all -> "CREATE TYPE %s AS ENUM (%s)"
+                        .formatted(
+                                name.quoted(),
+                                all.stream().map(Quoting::literal).collect(joining(", "))));
+    }
+
+    private Optional<String> domain(ObjectName name, SourceDomain domain, Set<ObjectName> needs) {
+        SqlText checks = SqlText.of(domain.checks().stream()
+                .map(check -> " CONSTRAINT %s CHECK (%s)".formatted(identifier(check.name()), check.condition()))
+                .collect(joining()));
+        if (domain.obstacle().or(() -> ClosedNames.firstIn(checks)).isPresent()) {
+            return Optional.empty();
+        }
+        SqlType base = SqlType.parse(domain.base());
+        Optional<String> spelt =
+                spell(base, -1, needs).map(type -> base.scalar().identity() instanceof UserType ? type : domain.base());
+        needs.addAll(excerpt.read(checks, excerpt.source.catalog()));
+        return spelt.map(type -> "CREATE DOMAIN %s AS %s%s%s"
+                .formatted(name.quoted(), type, domain.notNull() ? " NOT NULL" : "", checks.forCompanion()));
+    }
+
+    private Optional<String> composite(ObjectName name, Set<ObjectName> needs) {
+        Optional<List<SourceView.Output>> all = Optional.ofNullable(fields.get(name))
+                .or(() -> SourceType.of(
+                                excerpt.source.database(), new UserType(name.schema(), name.name(), false, ',', false))
+                        .flatMap(SourceType::fields)
+                        .map(described -> Lists.transform(
+                                described,
+                                field -> new SourceView.Output(field.name(), field.type(), field.modifier()))));
+        return all.flatMap(wanted -> {
+            List<String> spelt = wanted.stream()
+                    .flatMap(field -> spell(SqlType.parse(field.type()), field.modifier(), needs)
+                            .map(type -> identifier(field.name()) + " " + type)
+                            .stream())
+                    .toList();
+            return Optional.of("CREATE TYPE %s AS (%s)".formatted(name.quoted(), String.join(", ", spelt)))
+                    .filter(_ -> spelt.size() == wanted.size());
+        });
+    }
+}

@@ -1,0 +1,122 @@
+package io.tidewater.query.server;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.companion.Asker;
+import io.tidewater.companion.schema.Blueprint;
+import io.tidewater.companion.schema.SourceSchema;
+import io.tidewater.companion.server.Scans;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.pgsql.codec.EncodedValues;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.table.schema.Attributes;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the companion read the mirror through the session's own {@link QueryRunner}, so by the rules of any other query. */
+final class CompanionAsker implements Asker {
+    private static final LoadingCache<Attributes, Blueprint> BLUEPRINTS =
+            Caffeine.newBuilder().weakKeys().build(Blueprint::of);
+
+    /** Literals in a scan's conditions differ from call to call of a function, and have no bearing on who may read it. */
+    private static final Pattern LITERAL = Pattern.compile("(?<=[ (])(E?'[^']*+(''[^']*+)*+'|-?\\d[\\d.e+-]*+)");
+
+    private static final int MAX_PREPARED = 256;
+
+    private final Client client;
+    private final QueryRunner runner;
+    private final QueryRunner.Standpoint standpoint;
+    private final SourceSchema schema;
+    private final Map<String, PreparedQuery> prepared = new HashMap<>();
+    private final Map<String, Runnable> fetchChecks = new HashMap<>();
+
+    CompanionAsker(Client client, QueryRunner runner, QueryRunner.Standpoint standpoint) {
+        this.client = client;
+        this.runner = runner;
+        this.standpoint = standpoint;
+        SessionConventions.Meaning meaning = standpoint.meaning();
+        Attributes database = standpoint.snapshot().database();
+        schema = new SourceSchema(
+                standpoint
+                        .namespace()
+                        .guardedCatalog(client.database(), meaning.path(), meaning.rights(), meaning.appliesPolicies()),
+                database,
+                BLUEPRINTS.get(database),
+                standpoint.describe(),
+                type -> meaning.rights().grants().owner()
+                        || standpoint
+                                .namespace()
+                                .catalogRows(meaning.rights(), meaning.path(), false)
+                                .typeDirectory()
+                                .contains("\"" + type.oid() + "\":"));
+    }
+
+    @Override
+    public Client client() {
+        return client;
+    }
+
+    @Override
+    public SourceSchema schema() {
+        return schema;
+    }
+
+    long position() {
+        return standpoint.snapshot().position().value();
+    }
+
+    @Override
+    public Map<String, String> facts() {
+        return Map.of(
+                "now",
+                        standpoint
+                                .transactionStart()
+                                .truncatedTo(ChronoUnit.MICROS)
+                                .toString(),
+                "statement",
+                        standpoint
+                                .statementStart()
+                                .truncatedTo(ChronoUnit.MICROS)
+                                .toString(),
+                "database", client.database(),
+                "version", "PostgreSQL " + client.settings().get("server_version"),
+                "process", Integer.toString(client.processId()),
+                "position", Long.toString(position()),
+                "commit_time",
+                        standpoint.snapshot().commitTime().map(Object::toString).orElse(""));
+    }
+
+    @Override
+    public Field field(ResultColumn column) {
+        return standpoint.namespace().field(column);
+    }
+
+    @Override
+    public Scans.Opened scan(String query, List<@Nullable String> parameters) {
+        if (prepared.size() == MAX_PREPARED) {
+            prepared.clear();
+        }
+        PreparedQuery scan = prepared.computeIfAbsent(query, _ -> runner.prepare(query, query, List.of()));
+        EncodedValues values = EncodedValues.ofTexts(
+                scan.parameters().types(), parameters, client.settings().zone());
+        values.readTextAs(client.settings().state().inputStyle());
+        QueryRows rows = runner.run(scan, values);
+        fetchChecks.putIfAbsent(LITERAL.matcher(query).replaceAll(""), rows.checkStyle());
+        return new Scans.Opened(rows.fields(), rows);
+    }
+
+    @Override
+    public void check() {
+        standpoint.check().run();
+    }
+
+    /** Throws if the user may no longer read what the scans have read. */
+    void checkFetch() {
+        fetchChecks.values().forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,237 @@
+package io.tidewater.cluster.sql;
+
+import java.net.URI;
+import com.google.common.base.Equivalence;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeAll;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import io.tidewater.testkit.corpus.Corpus;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.sql.DriverManager;
+import io.tidewater.testkit.Eventually;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import io.tidewater.testkit.ResultRows;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import com.google.common.base.Splitter;
+import java.sql.Statement;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.TestPostgres;
+import java.sql.Types;
+import org.junit.jupiter.params.provider.ValueSource;
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+
+/** What the companion answers on a running cluster, against the source. */
+class CompanionIT {
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static String tenantUrl;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(18, "jit = off");
+        try (Connection source = postgres.connect("postgres")) {
+            for (String statement : lines("companion-schema.sql").toList()) {
+                Corpus.execute(source, statement);
+            }
+        }
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster.awaitPostgres();
+        URI url = URI.create(cluster.run("user add pool", "--as-source").succeeded().out().replaceFirst("(?s).*TIDEWATER_LIVE_URL='?([^'\\s]+).*", "$1"));
+        tenantUrl = "jdbc:postgresql://%s:%d/live?user=%s".formatted(url.getHost(), url.getPort(), url.getUserInfo().replace(":", "&password="));
+        try (Connection live = cluster.mirror("live"); Connection applied = cluster.mirror("applied")) {
+            Eventually.until("capture has examined the collations", () -> Stream.of(live, applied).allMatch(mirror -> outcome(mirror, "SELECT '' COLLATE \"en-x-icu\"") instanceof List));
+        }
+    }
+
+    @AfterAll
+    static void down() throws IOException {
+        try (TestPostgres _ = postgres) {
+            cluster.close();
+        }
+    }
+
+    private static Stream<String> lines(String name) {
+        return Corpus.resource(CompanionIT.class, name).lines();
+    }
+
+    static Stream<String> scripts() {
+        return lines("companion-scripts.sql");
+    }
+
+    static Stream<String> tenantScripts() {
+        return lines("companion-tenant-scripts.sql");
+    }
+
+    @ParameterizedTest
+    @MethodSource("scripts")
+    void aScriptGetsTheSourcesAnswersInEachProtocol(String script) throws SQLException {
+        compare(script, TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "&preferQueryMode=simple");
+        compare(script, TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("applied", 0), "");
+    }
+
+    @ParameterizedTest
+    @MethodSource("tenantScripts")
+    void aTenantGetsWhatItsRoleGetsAtTheSource(String script) throws SQLException {
+        compare(script, "pool", tenantUrl, "");
+    }
+
+    private static void compare(String script, String role, String mirrorUrl, String options) throws SQLException {
+        try (Connection source = DriverManager.getConnection(sourceUrl(role) + options);
+                Connection mirror = DriverManager.getConnection(mirrorUrl + options)) {
+            for (String statement : Splitter.on(" ;; ").split(script)) {
+                assertThat(outcome(mirror, statement)).as(statement).isEqualTo(outcome(source, statement));
+            }
+        }
+    }
+
+    private static String sourceUrl(String role) {
+        return "jdbc:postgresql://127.0.0.1:%d/postgres?user=%s".formatted(postgres.port(), role);
+    }
+
+    /** Errors are equal if their SQLSTATEs are. */
+    private static Object outcome(Connection connection, String sql) {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            return statement.execute(sql) ? described(statement.getResultSet()) : statement.getUpdateCount();
+        } catch (SQLException e) {
+            return BY_STATE.wrap(e);
+        }
+    }
+
+    private static final Equivalence<SQLException> BY_STATE = Equivalence.equals().onResultOf(SQLException::getSQLState);
+
+    private static List<String> described(ResultSet result) throws SQLException {
+        List<String> lines = new ArrayList<>();
+        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+            // The driver says serial of a column that it can trace to its table.
+            lines.add(result.getMetaData().getColumnLabel(i) + " " + result.getMetaData().getColumnTypeName(i).replace("serial", "int4"));
+        }
+        lines.addAll(ResultRows.of(result));
+        return lines;
+    }
+
+    @Test
+    void parametersAndResultsTravelInBinary() throws SQLException {
+        List<List<String>> answers = new ArrayList<>();
+        for (String url : List.of(sourceUrl(TestPostgres.USER), cluster.addresses().mirrorJdbcUrl("live", 0))) {
+            try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=-1");
+                    PreparedStatement query = connection.prepareStatement("SELECT id, at, day, total, weight, code, band(total, ?), band(?::mood) FROM orders WHERE id = ANY (?) ORDER BY id")) {
+                query.setBigDecimal(1, new BigDecimal("2.5"));
+                query.setObject(2, "glad", Types.OTHER);
+                query.setObject(3, new long[] {1, 3});
+                answers.add(described(query.executeQuery()));
+                answers.getLast().add(HexFormat.of().formatHex(DialectIT.binaryCopy(connection,
+                        "(SELECT at, day, total, took, scan, code, paid, mood, home, attrs, ARRAY[at], 'NaN'::numeric, band(total) FROM orders o JOIN customers c USING (id) ORDER BY id)")));
+            }
+        }
+        assertThat(answers.getLast()).isEqualTo(answers.getFirst());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            count(*) FROM pg_class                      | 0A000 | pg_class
+            count(*) FROM information_schema.tables     | 0A000 | information_schema
+            count(*) FROM tidewater.tables              | 0A000 | tidewater.tables
+            'orders'::regclass::oid                     | 0A000 | regclass
+            nextval('invoice')                          | 0A000 | nextval
+            pg_current_wal_lsn()                        | 0A000 | pg_current_wal_lsn
+            pg_read_file('PG_VERSION')                  | 0A000 | pg_read_file
+            query_to_xml('SELECT 1', true, true, '')    | 0A000 | query_to_xml
+            set_config('app.tenant', '1', false)        | 0A000 | set_config
+            dblink_get_connections()                    | 0A000 | extension dblink
+            forgets()                                   | 0A000 | it runs DELETE
+            count_any('orders')                         | 0A000 | it runs EXECUTE
+            count_tables()                              | 0A000 | pg_class
+            count_all_notes()                           | 0A000 | SECURITY DEFINER
+            count_first_notes()                         | 0A000 | it sets app.tenant
+            count_scratch()                             | 42P01 | not mirrored
+            max(code) FROM orders WHERE id < 0          | 0A000 | it is an aggregate
+            max(code) FROM orders GROUP BY paid         | 0A000 | it is an aggregate
+            1 # '2'                                     | 0A000 | its own #
+            allowed FROM gauges                         | 0A000 | gauges.allowed
+            pg_typeof(part) FROM gauges                 | 0A000 | domain
+            xmin FROM orders                            | 0A000 | xmin
+            id FROM ONLY events                         | 0A000 | ONLY
+            """)
+    void whatTheSourceWouldAnswerOtherwiseIsRefused(String rest, String state, String reason) throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            assertFails(live, "SELECT hashtext(''), " + rest, state, reason);
+        }
+    }
+
+    @Test
+    void aPolicyOrAViewsOwnerThatCannotBeFollowedStillRefuses() throws SQLException {
+        try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
+            assertFails(tenant, "SELECT count_notes()", "42704", "app.tenant");
+            update(tenant, "SET app.tenant = 1");
+            assertFails(tenant, "SELECT count(*) FROM drafts", "0A000", "procedural");
+            assertFails(tenant, "CREATE TEMP TABLE t AS TABLE drafts", "0A000", "procedural");
+            assertFails(tenant, "TABLE all_notes", "0A000", "all_notes");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO events TABLE t", "UPDATE public.events SET id = n FROM t", "DELETE FROM events USING t", "TRUNCATE t, events",
+            "DROP TABLE IF EXISTS events", "DROP VIEW IF EXISTS large", "WITH w AS (DELETE FROM events RETURNING id) INSERT INTO t TABLE w",
+            "CREATE TABLE lasting AS TABLE t", "SELECT * INTO lasting FROM t", "CREATE VIEW lasting AS TABLE t", "INSERT INTO v VALUES (50)"})
+    void aWriteToAnythingButATemporaryTableIsRefused(String write) throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            update(live, "CREATE TEMP TABLE t AS SELECT 50 AS n; CREATE TEMP VIEW v AS TABLE events");
+            assertFails(live, write, "25006", "cannot execute");
+        }
+    }
+
+    @Test
+    void definitionsAreThoseOfTheReadsPosition() throws SQLException {
+        String query = "SELECT *, stage(), enum_range(size) FROM parts";
+        try (Connection source = postgres.connect("postgres"); Connection old = cluster.mirror("live"); Connection live = cluster.mirror("live")) {
+            update(source, """
+                    CREATE TYPE size AS ENUM ('s'); CREATE TABLE parts (id int PRIMARY KEY, size size); INSERT INTO parts VALUES (1, 's');
+                    CREATE FUNCTION stage() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'""");
+            cluster.awaitPostgres();
+            update(old, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(rows(old, query)).containsExactly("1|s|1|{s}");
+            try (Connection holder = cluster.mirror("live")) {
+                update(holder, "CREATE TEMP TABLE kept AS TABLE parts; CREATE TEMP VIEW seen AS TABLE parts");
+                update(source, """
+                        ALTER TYPE size ADD VALUE 'm'; ALTER TABLE parts ADD n int DEFAULT 7; UPDATE parts SET id = 2;
+                        CREATE OR REPLACE FUNCTION stage() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'""");
+                cluster.awaitPostgres();
+                assertThat(rows(holder, query)).containsExactly("2|s|7|2|{s,m}");
+                assertThat(rows(holder, "SELECT id, size::text FROM kept")).containsExactly("1|s");
+                assertFails(holder, "TABLE seen", "55000", "has changed");
+            }
+            for (int round = 0; round < 2; round++) {
+                assertThat(rows(live, query)).containsExactly("2|s|7|2|{s,m}");
+                assertThat(rows(old, query)).containsExactly("1|s|1|{s}");
+            }
+            update(source, "DROP FUNCTION stage");
+            cluster.awaitPostgres();
+            assertFails(live, query, "42883", "stage");
+        }
+    }
+
+    private static void assertFails(Connection connection, String sql, String state, String reason) {
+        assertThatThrownBy(() -> update(connection, sql), "%s", sql)
+                .hasMessageContaining(reason)
+                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(state));
+    }
+}
