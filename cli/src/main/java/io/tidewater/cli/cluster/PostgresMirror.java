@@ -66,7 +66,7 @@ public final class PostgresMirror {
         System.out.println(
                 unserved.isEmpty()
                         ? "Queries can use all its views, functions and policies."
-                        : "Queries that use one of these will be refused:");
+                        : "Queries that use one of these need the companion, and where that cannot help they will be refused:");
         unserved.forEach(line -> System.out.println("  - " + line));
     }
 

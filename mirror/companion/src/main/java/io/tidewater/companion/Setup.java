@@ -48,11 +48,12 @@ final class Setup {
             // Under other values of these two, the node and PostgreSQL would read the same text differently.
             boolean mustBeUsual = convention == Convention.CONFORMING_STRINGS || convention == Convention.ARRAY_NULLS;
             if (!matters(convention, value, excerpt)) {
-                continue; }
-if (value.equals(Convention.UNKNOWN) || (mustBeUsual && !convention.follows(value))) {
+                continue;
+            }
+            if (value.equals(Convention.UNKNOWN) || (mustBeUsual && !convention.follows(value))) {
                 throw convention.refusal(value);
             }
-values.put(convention.setting(), value);
+            values.put(convention.setting(), value);
         }
 
         values.put("xmloption", settings.get("xmloption"));

@@ -1,10 +1,10 @@
 package io.tidewater.query.server;
 
-import io.tidewater.companion.Companion;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.companion.Companion;
 import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.duckdb.CLibrary;
@@ -67,7 +67,8 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 router,
                 new Forwarder(context, peers, asOwner, division, engine, maintained),
                 maintained,
-new Companion(context), users,
+                new Companion(context),
+                users,
                 peers,
                 status,
                 translations,
@@ -139,10 +140,10 @@ new Companion(context), users,
     }
 
     @Override
-public void close() {
-asOwner.close();
-shared.companion().close();
-}
+    public void close() {
+        asOwner.close();
+        shared.companion().close();
+    }
 
     public Activity activity() {
         return shared.activity();

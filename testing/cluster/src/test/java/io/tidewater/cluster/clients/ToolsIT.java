@@ -54,7 +54,7 @@ class ToolsIT {
                 "source.exclude_columns=patients.history",
                 "source.exclude_tables=reports.drafts",
                 "companion.programs=off",
-"source.allow_tables=past.*");
+                "source.allow_tables=past.*");
         cluster.awaitPostgres();
         owner = cluster.addresses().variables().get("TIDEWATER_LIVE_URL").replace("/live", "/shop");
         ana = cluster.run("user add", "ana", "notes", "ledger")

@@ -1,39 +1,40 @@
 package io.tidewater.cluster.sql;
 
-import java.net.URI;
-import com.google.common.base.Equivalence;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.math.BigDecimal;
-import java.sql.Connection;
-import io.tidewater.testkit.corpus.Corpus;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.sql.DriverManager;
-import io.tidewater.testkit.Eventually;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.PreparedStatement;
-import io.tidewater.testkit.ResultRows;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import com.google.common.base.Splitter;
-import java.sql.Statement;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.tidewater.cluster.TestCluster;
-import io.tidewater.testkit.TestPostgres;
-import java.sql.Types;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Equivalence;
+import com.google.common.base.Splitter;
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.ResultRows;
+import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Corpus;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the companion answers on a running cluster, against the source. */
 class CompanionIT {
@@ -54,10 +55,18 @@ class CompanionIT {
         }
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
         cluster.awaitPostgres();
-        URI url = URI.create(cluster.run("user add pool", "--as-source").succeeded().out().replaceFirst("(?s).*TIDEWATER_LIVE_URL='?([^'\\s]+).*", "$1"));
-        tenantUrl = "jdbc:postgresql://%s:%d/live?user=%s".formatted(url.getHost(), url.getPort(), url.getUserInfo().replace(":", "&password="));
-        try (Connection live = cluster.mirror("live"); Connection applied = cluster.mirror("applied")) {
-            Eventually.until("capture has examined the collations", () -> Stream.of(live, applied).allMatch(mirror -> outcome(mirror, "SELECT '' COLLATE \"en-x-icu\"") instanceof List));
+        URI url = URI.create(cluster.run("user add pool", "--as-source")
+                .succeeded()
+                .out()
+                .replaceFirst("(?s).*TIDEWATER_LIVE_URL='?([^'\\s]+).*", "$1"));
+        tenantUrl = "jdbc:postgresql://%s:%d/live?user=%s"
+                .formatted(url.getHost(), url.getPort(), url.getUserInfo().replace(":", "&password="));
+        try (Connection live = cluster.mirror("live");
+                Connection applied = cluster.mirror("applied")) {
+            Eventually.until(
+                    "capture has examined the collations",
+                    () -> Stream.of(live, applied)
+                            .allMatch(mirror -> outcome(mirror, "SELECT '' COLLATE \"en-x-icu\"") instanceof List));
         }
     }
 
@@ -116,13 +125,15 @@ class CompanionIT {
         }
     }
 
-    private static final Equivalence<SQLException> BY_STATE = Equivalence.equals().onResultOf(SQLException::getSQLState);
+    private static final Equivalence<SQLException> BY_STATE =
+            Equivalence.equals().onResultOf(SQLException::getSQLState);
 
     private static List<String> described(ResultSet result) throws SQLException {
         List<String> lines = new ArrayList<>();
         for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
             // The driver says serial of a column that it can trace to its table.
-            lines.add(result.getMetaData().getColumnLabel(i) + " " + result.getMetaData().getColumnTypeName(i).replace("serial", "int4"));
+            lines.add(result.getMetaData().getColumnLabel(i) + " "
+                    + result.getMetaData().getColumnTypeName(i).replace("serial", "int4"));
         }
         lines.addAll(ResultRows.of(result));
         return lines;
@@ -131,15 +142,22 @@ class CompanionIT {
     @Test
     void parametersAndResultsTravelInBinary() throws SQLException {
         List<List<String>> answers = new ArrayList<>();
-        for (String url : List.of(sourceUrl(TestPostgres.USER), cluster.addresses().mirrorJdbcUrl("live", 0))) {
+        for (String url :
+                List.of(sourceUrl(TestPostgres.USER), cluster.addresses().mirrorJdbcUrl("live", 0))) {
             try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=-1");
-                    PreparedStatement query = connection.prepareStatement("SELECT id, at, day, total, weight, code, band(total, ?), band(?::mood) FROM orders WHERE id = ANY (?) ORDER BY id")) {
+                    PreparedStatement query = connection.prepareStatement(
+                            "SELECT id, at, day, total, weight, code, band(total, ?), band(?::mood) FROM orders WHERE id = ANY (?) ORDER BY id")) {
                 query.setBigDecimal(1, new BigDecimal("2.5"));
                 query.setObject(2, "glad", Types.OTHER);
                 query.setObject(3, new long[] {1, 3});
                 answers.add(described(query.executeQuery()));
-                answers.getLast().add(HexFormat.of().formatHex(DialectIT.binaryCopy(connection,
-                        "(SELECT at, day, total, took, scan, code, paid, mood, home, attrs, ARRAY[at], 'NaN'::numeric, band(total) FROM orders o JOIN customers c USING (id) ORDER BY id)")));
+                answers.getLast()
+                        .add(
+                                HexFormat.of()
+                                        .formatHex(
+                                                DialectIT.binaryCopy(
+                                                        connection,
+                                                        "(SELECT at, day, total, took, scan, code, paid, mood, home, attrs, ARRAY[at], 'NaN'::numeric, band(total) FROM orders o JOIN customers c USING (id) ORDER BY id)")));
             }
         }
         assertThat(answers.getLast()).isEqualTo(answers.getFirst());
@@ -189,9 +207,20 @@ class CompanionIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"INSERT INTO events TABLE t", "UPDATE public.events SET id = n FROM t", "DELETE FROM events USING t", "TRUNCATE t, events",
-            "DROP TABLE IF EXISTS events", "DROP VIEW IF EXISTS large", "WITH w AS (DELETE FROM events RETURNING id) INSERT INTO t TABLE w",
-            "CREATE TABLE lasting AS TABLE t", "SELECT * INTO lasting FROM t", "CREATE VIEW lasting AS TABLE t", "INSERT INTO v VALUES (50)"})
+    @ValueSource(
+            strings = {
+                "INSERT INTO events TABLE t",
+                "UPDATE public.events SET id = n FROM t",
+                "DELETE FROM events USING t",
+                "TRUNCATE t, events",
+                "DROP TABLE IF EXISTS events",
+                "DROP VIEW IF EXISTS large",
+                "WITH w AS (DELETE FROM events RETURNING id) INSERT INTO t TABLE w",
+                "CREATE TABLE lasting AS TABLE t",
+                "SELECT * INTO lasting FROM t",
+                "CREATE VIEW lasting AS TABLE t",
+                "INSERT INTO v VALUES (50)"
+            })
     void aWriteToAnythingButATemporaryTableIsRefused(String write) throws SQLException {
         try (Connection live = cluster.mirror("live")) {
             update(live, "CREATE TEMP TABLE t AS SELECT 50 AS n; CREATE TEMP VIEW v AS TABLE events");
@@ -202,7 +231,9 @@ class CompanionIT {
     @Test
     void definitionsAreThoseOfTheReadsPosition() throws SQLException {
         String query = "SELECT *, stage(), enum_range(size) FROM parts";
-        try (Connection source = postgres.connect("postgres"); Connection old = cluster.mirror("live"); Connection live = cluster.mirror("live")) {
+        try (Connection source = postgres.connect("postgres");
+                Connection old = cluster.mirror("live");
+                Connection live = cluster.mirror("live")) {
             update(source, """
                     CREATE TYPE size AS ENUM ('s'); CREATE TABLE parts (id int PRIMARY KEY, size size); INSERT INTO parts VALUES (1, 's');
                     CREATE FUNCTION stage() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'""");
@@ -232,6 +263,8 @@ class CompanionIT {
     private static void assertFails(Connection connection, String sql, String state, String reason) {
         assertThatThrownBy(() -> update(connection, sql), "%s", sql)
                 .hasMessageContaining(reason)
-                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(state));
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(state));
     }
 }

@@ -70,7 +70,7 @@ class FunctionsIT {
                 "source.exclude_columns=orgs.secret",
                 "source.exclude_tables=vault",
                 "companion.programs=off",
-"source.allow_tables=*",
+                "source.allow_tables=*",
                 "source.allow_columns=*");
         cluster.awaitPostgres();
         live = cluster.mirror("live");
