@@ -40,6 +40,7 @@ final class Admission implements AutoCloseable {
     private final Gate heavyGate;
     private final Gate longGate;
     private final Gate streamGate;
+    private final Gate longSpreadGate;
     private final PoolOverload pools = new PoolOverload();
     private final LongAdder refused = new LongAdder();
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
@@ -54,6 +55,7 @@ final class Admission implements AutoCloseable {
         heavyGate = new Gate(limits.heavyQueries());
         longGate = new Gate(limits.heavyQueries());
         streamGate = new Gate(2 * limits.heavyQueries());
+        longSpreadGate = new Gate(limits.heavyQueries());
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
         watchdog.scheduleWithFixedDelay(() -> memory.watch(working), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
@@ -134,6 +136,11 @@ final class Admission implements AutoCloseable {
         }
     }
 
+    /** Long queries take turns part by part, so if all went on at once, none would end. */
+    <T> T whileSpread(RunningQuery query, boolean isLong, Supplier<T> parts) {
+        return isLong ? query.behind(longSpreadGate, () -> query.whileSpread(parts)) : query.whileSpread(parts);
+    }
+
     boolean isHeavyLaneIdle() {
         return working.stream().noneMatch(query -> query.stage().isInHeavyLane());
     }
@@ -163,7 +170,7 @@ final class Admission implements AutoCloseable {
             case HEAVY -> heavyGate;
             case LONG -> longGate;
             case STREAMING -> streamGate;
-            case READING, FORWARDED, QUEUED, FETCHING ->
+            case READING, FORWARDED, QUEUED, FETCHING, SPREAD ->
                 throw new IllegalArgumentException("No work is done while " + stage);
         };
     }

@@ -5,33 +5,33 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 
-/** Takes a result's batches over a link. */
+/** Takes a result's batches to another process. */
 final class BatchCodec {
     private BatchCodec() {}
 
-    static void write(Link link, Batch batch) {
-        link.writeLong(batch.size()).writeList(batch.columns(), column -> {
+    static void write(Wire wire, Batch batch) {
+        wire.writeLong(batch.size()).writeList(batch.columns(), column -> {
             long[] nulls = column.nulls();
-            link.writeLongs(nulls == null ? new long[0] : nulls).writeBoolean(column instanceof LongVector);
+            wire.writeLongs(nulls == null ? new long[0] : nulls).writeBoolean(column instanceof LongVector);
             switch (column) {
-                case LongVector longs -> link.writeLongs(longs.values());
+                case LongVector longs -> wire.writeLongs(longs.values());
                 case BytesVector strings -> {
                     BytesVector flat = strings.flatten();
-                    link.writeBytes(flat.data()).writeInts(flat.offsets());
+                    wire.writeBytes(flat.data()).writeInts(flat.offsets());
                 }
             }
         });
     }
 
-    static Batch read(Link link) {
-        return new Batch(link.readInt(), link.readList(() -> readColumn(link)));
+    static Batch read(Wire wire) {
+        return new Batch(wire.readInt(), wire.readList(() -> readColumn(wire)));
     }
 
-    private static ColumnVector readColumn(Link link) {
-        long[] bits = link.readLongs();
+    private static ColumnVector readColumn(Wire wire) {
+        long[] bits = wire.readLongs();
         long[] nulls = bits.length == 0 ? null : bits;
-        return link.readBoolean()
-                ? new LongVector(link.readLongs(), nulls)
-                : new BytesVector(link.readBytes(), link.readInts(), null, nulls);
+        return wire.readBoolean()
+                ? new LongVector(wire.readLongs(), nulls)
+                : new BytesVector(wire.readBytes(), wire.readInts(), null, nulls);
     }
 }

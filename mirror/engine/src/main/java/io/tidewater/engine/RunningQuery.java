@@ -28,6 +28,8 @@ public final class RunningQuery implements Cancellation {
         FETCHING,
         HEAVY,
         LONG,
+        /** Waiting for the parts that the query nodes compute. */
+        SPREAD,
         /** Computing more of a large result. */
         STREAMING;
 
@@ -332,6 +334,31 @@ public final class RunningQuery implements Cancellation {
             waitingRoom = waiting;
             enteredNanos = System.nanoTime();
             stage = next;
+        }
+    }
+
+    /** Holds a place at a gate that is no stage's while it does a task. */
+    <T> T behind(Gate gate, Supplier<T> task) {
+        stage = Stage.QUEUED;
+        try {
+            gate.enter(tenant, and(this::noteSlow));
+        } finally {
+            stage = Stage.READING;
+        }
+        try {
+            return task.get();
+        } finally {
+            gate.leave(tenant);
+        }
+    }
+
+    /** Waits for its parts, which take places of their own. */
+    <T> T whileSpread(Supplier<T> parts) {
+        stage = Stage.SPREAD;
+        try {
+            return elsewhere(parts);
+        } finally {
+            stage = Stage.READING;
         }
     }
 

@@ -72,7 +72,7 @@ final class WorkerProtocol {
 
     private WorkerProtocol() {}
 
-    static void write(Link link, EngineLimits limits) {
+    static void write(Wire link, EngineLimits limits) {
         link.writeLong(limits.quickTime().toNanos())
                 .writeLong(limits.heavyThreads())
                 .writeLong(limits.spareThreads())
@@ -82,7 +82,7 @@ final class WorkerProtocol {
     }
 
     /** The node has admitted whatever comes, so the worker has places for all. */
-    static EngineLimits readLimits(Link link) {
+    static EngineLimits readLimits(Wire link) {
         int places = 1 << 20;
         return new EngineLimits(
                 places,
@@ -98,7 +98,7 @@ final class WorkerProtocol {
                 0);
     }
 
-    static void write(Link link, Job.Call call) {
+    static void write(Wire link, Job.Call call) {
         link.writeString(call.query().sql())
                 .writeList(
                         call.query().scans(),
@@ -106,7 +106,7 @@ final class WorkerProtocol {
                 .writeList(call.parameters(), value -> writeParameter(link, value));
     }
 
-    static Job.Call readCall(Link link) {
+    static Job.Call readCall(Wire link) {
         var query = new DuckQuery(
                 link.readString(),
                 link.readList(() -> link.readList(() -> new DuckQuery.Column(link.readString(), readType(link)))));
@@ -118,7 +118,7 @@ final class WorkerProtocol {
                         .toList());
     }
 
-    private static void writeParameter(Link link, @Nullable Object value) {
+    private static void writeParameter(Wire link, @Nullable Object value) {
         switch (value) {
             case null -> link.writeLong('n');
             case Boolean flag -> link.writeLong('b').writeBoolean(flag);
@@ -128,7 +128,7 @@ final class WorkerProtocol {
         }
     }
 
-    private static @Nullable Object readParameter(Link link) {
+    private static @Nullable Object readParameter(Wire link) {
         return switch (link.readInt()) {
             case 'n' -> null;
             case 'b' -> link.readBoolean();
@@ -138,22 +138,22 @@ final class WorkerProtocol {
         };
     }
 
-    static void write(Link link, DuckType type) {
+    static void write(Wire link, DuckType type) {
         link.writeChoice(type.kind()).writeLong(type.precision()).writeLong(type.scale());
     }
 
-    static DuckType readType(Link link) {
+    static DuckType readType(Wire link) {
         return new DuckType(link.readChoice(DuckType.Kind.class), link.readInt(), link.readInt());
     }
 
-    static void write(Link link, PgException error) {
+    static void write(Wire link, PgException error) {
         link.writeChoice(error.state())
                 .writeString(error.getMessage())
                 .writeList(Optional.ofNullable(error.detail()).stream().toList(), link::writeString)
                 .writeList(Optional.ofNullable(error.hint()).stream().toList(), link::writeString);
     }
 
-    static PgException readError(Link link) {
+    static PgException readError(Wire link) {
         var error = new PgException(link.readChoice(SqlState.class), link.readString());
         for (String detail : link.readList(link::readString)) {
             error = error.withDetail(detail);

@@ -12,7 +12,6 @@ import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
-import io.tidewater.engine.spread.PeerShares;
 import io.tidewater.follow.MirrorFollower;
 import io.tidewater.follow.ReadOptions;
 import io.tidewater.follow.agree.PeerPort;
@@ -87,7 +86,6 @@ public final class QueryNode implements Node {
                 users,
                 peers,
                 Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE));
-        peerPort.offer(PeerShares.GREETING, (in, out) -> PeerShares.answer(in, out, backend.shareRunner()));
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port())
                         .withTls(Tls.forUsers(context))

@@ -2,9 +2,11 @@ package io.tidewater.dialect.collation;
 
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Json;
 import io.tidewater.pgsql.PgException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -64,8 +66,20 @@ public final class Collation {
 
     public static Optional<Collation> find(String fingerprint) {
         return Optional.ofNullable(BY_FINGERPRINT.get(fingerprint))
-                .or(() -> origin.flatMap(other -> other.definition(fingerprint))
-                        .map(json -> of(Json.parse(json.getBytes(StandardCharsets.UTF_8), SourceCollation.class))));
+                .or(() -> origin.flatMap(other -> other.definition(fingerprint)).map(Collation::define));
+    }
+
+    /** Those whose fingerprints a text holds. */
+    public static List<Collation> namedIn(String text) {
+        return BY_FINGERPRINT.values().stream()
+                .filter(known -> text.contains(known.fingerprint))
+                .toList();
+    }
+
+    /** The one with this {@link #definition}, which {@link #find} knows from now on. */
+    @CanIgnoreReturnValue
+    public static Collation define(String definition) {
+        return of(Json.parse(definition.getBytes(StandardCharsets.UTF_8), SourceCollation.class));
     }
 
     public static void learnFrom(Origin other) {

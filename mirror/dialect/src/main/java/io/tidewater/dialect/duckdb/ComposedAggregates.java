@@ -47,7 +47,10 @@ final class ComposedAggregates {
     /** DuckDB's own min and max keep their strings in memory that nothing bounds. */
     private static Expr extreme(Aggregate call, AggregateFunction picking) {
         Expr value = call.arguments().getFirst();
-        return OF_ANY_LENGTH.contains(value.type().kind()) ? call.calling(picking, List.of(value, value)) : call;
+        return call.arguments().size() == 1
+                        && OF_ANY_LENGTH.contains(value.type().kind())
+                ? call.calling(picking, List.of(value, value))
+                : call;
     }
 
     static Expr total(Site site, Expr value, SqlType type) {

@@ -13,7 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** Runs only a few shares at once, whichever nodes they come from: in a process apart, or else on their callers' threads. */
-public final class LocalShares implements ShareRunner {
+final class LocalShares {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
     private final Supplier<Optional<SplitRunner>> runner;
@@ -39,13 +39,16 @@ public final class LocalShares implements ShareRunner {
         return runner.get();
     }
 
-    @Override
-    public ColumnTotals totals(Split share, Cancellation cancellation) {
-        return totals(runner.get().orElseThrow(NotLoadedException::new), share, cancellation);
+    /** Of a share that a peer has sent. */
+    ColumnTotals totals(Split share, Cancellation cancellation) {
+        return totals(
+                runner.get().orElseThrow(() -> new IllegalStateException("This node is loading the mirror's logs")),
+                share,
+                cancellation);
     }
 
     /** For this node's own scans, which go on if it starts to load the mirror's logs again. */
-    ShareRunner through(SplitRunner loaded) {
+    PartRunner<Split, ColumnTotals> through(SplitRunner loaded) {
         return (share, cancellation) -> totals(loaded, share, cancellation);
     }
 
@@ -60,10 +63,5 @@ public final class LocalShares implements ShareRunner {
         } finally {
             places.release();
         }
-    }
-
-    /** The node is loading the mirror's logs. */
-    static final class NotLoadedException extends RuntimeException {
-        private static final long serialVersionUID = 1;
     }
 }

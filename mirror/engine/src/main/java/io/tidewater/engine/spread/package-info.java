@@ -1,2 +1,2 @@
-/** Totals of scans too large for one node, worked out in shares by all query nodes. */
+/** Work that is too large for one query node, done in parts by several. */
 package io.tidewater.engine.spread;

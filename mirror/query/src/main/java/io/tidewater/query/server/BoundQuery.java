@@ -3,9 +3,11 @@ package io.tidewater.query.server;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Execution;
+import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.RunningQuery;
+import io.tidewater.engine.spread.GatheredRows;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.SystemScans;
 import io.tidewater.scan.Scan;
@@ -13,9 +15,11 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -63,7 +67,20 @@ final class BoundQuery {
     private final List<ScanRequest> requests;
     private final Supplier<List<Scan>> scans = Suppliers.memoize(this::planScans);
 
+    private final Map<Relation.Table, GatheredRows> gathered;
+    private volatile boolean scansArePlanned;
+
     BoundQuery(QueryPlan plan, RunScope scope, Execution execution, RunningQuery running) {
+        this(plan, scope, execution, running, Map.of());
+    }
+
+    private BoundQuery(
+            QueryPlan plan,
+            RunScope scope,
+            Execution execution,
+            RunningQuery running,
+            Map<Relation.Table, GatheredRows> gathered) {
+        this.gathered = gathered;
         this.plan = plan;
         this.scope = scope;
         this.running = running;
@@ -77,12 +94,15 @@ final class BoundQuery {
         return new BoundQuery(derived, scope, execution, running);
     }
 
-    QueryPlan plan() {
-        return plan;
+    /** The same for the rest of a spread query, which reads its parts' rows as a table. */
+    BoundQuery with(QueryPlan rest, Relation.Table table, GatheredRows rows) {
+        var all = new HashMap<>(gathered);
+        all.put(table, rows);
+        return new BoundQuery(rest, scope, execution, running, all);
     }
 
-    List<ScanRequest> requests() {
-        return requests;
+    QueryPlan plan() {
+        return plan;
     }
 
     boolean readsFeed() {
@@ -114,6 +134,14 @@ final class BoundQuery {
         return scans.get();
     }
 
+    Optional<List<Scan>> scansIfPlanned() {
+        return scansArePlanned ? Optional.of(scans()) : Optional.empty();
+    }
+
+    List<ScanRequest> requests() {
+        return requests;
+    }
+
     Job job(boolean mayReuseAnswer) {
         Inputs inputs = mayReuseAnswer && plan.isRepeatable()
                 ? new Inputs(
@@ -131,11 +159,20 @@ final class BoundQuery {
         List<ScanPlan> all = plan.translation().scans();
         Map<Integer, SystemRows> system = mirrored.size() == all.size()
                 ? Map.of()
-                : SystemScans.rows(all, scan -> plan.requestIndex(scan.index()) < 0, binding, scope::rowsOf);
+                : SystemScans.rows(
+                        all,
+                        scan -> plan.requestIndex(scan.index()) < 0 && !gathered.containsKey(scan.table()),
+                        binding,
+                        scope::rowsOf);
+        scansArePlanned = true;
         return all.stream().map(scan -> scanFor(scan, mirrored, system)).toList();
     }
 
     private Scan scanFor(ScanPlan scan, List<Scan> mirrored, Map<Integer, SystemRows> system) {
+        GatheredRows ofParts = gathered.isEmpty() ? null : gathered.get(scan.table());
+        if (ofParts != null) {
+            return ofParts.scan(scan);
+        }
         SystemRows rows = system.get(scan.index());
         return rows == null ? mirrored.get(plan.requestIndex(scan.index())) : rows.scan(scan);
     }

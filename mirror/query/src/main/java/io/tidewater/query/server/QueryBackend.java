@@ -8,7 +8,7 @@ import io.tidewater.companion.Companion;
 import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.duckdb.CLibrary;
-import io.tidewater.engine.spread.ShareRunner;
+import io.tidewater.engine.spread.Fragments;
 import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
@@ -32,6 +32,7 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -40,7 +41,6 @@ import java.util.stream.Stream;
 /** Serves the databases {@code live} and {@code applied}. */
 public final class QueryBackend implements Backend, AutoCloseable {
     private final Shared shared;
-    private final SpreadScans spread;
     private final ThisNode asOwner;
     private final OwnTenants ownTenants;
 
@@ -54,8 +54,14 @@ public final class QueryBackend implements Backend, AutoCloseable {
             Supplier<ClusterStatus> status) {
         var maintained = new MaintainedAnswers(context, shapes, engine);
         CLibrary.expectThreads(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)));
-        spread = SpreadScans.of(context, mirror::splitRunner);
-        var router = new Router(context, engine, maintained, spread);
+        var spread = new SpreadScans(context, peers, mirror::splitRunner);
+        var fragments = new Fragments(
+                context,
+                engine,
+                peers,
+                (point, unwanted) -> mirror.at(
+                        Database.valueOf(point.database().toUpperCase(Locale.ROOT)), point.stamp(), unwanted));
+        var router = new Router(context, engine, maintained, spread, fragments);
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
         var runs = new PeerRuns(context, mirror, router, new PeerPlans(translations, users.access()), division);
@@ -76,10 +82,6 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 new Workload(context.environment()),
                 new QueryMeters(context.metrics()));
         context.metrics().watch("connections", shared.activity().sessions()::count);
-    }
-
-    public ShareRunner shareRunner() {
-        return spread.local();
     }
 
     public static ThreadFactory sessionThreads() {

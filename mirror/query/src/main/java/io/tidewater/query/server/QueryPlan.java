@@ -167,6 +167,15 @@ final class QueryPlan {
         return mirroredScans.indexOf(scan);
     }
 
+    /** Its one scan of the same reference to a table as a scan of a related plan. */
+    Optional<ScanPlan> scanLike(ScanPlan other) {
+        List<ScanPlan> like = translation.scans().stream()
+                .filter(scan -> scan.table().equals(other.table())
+                        && scan.step().slots().equals(other.step().slots()))
+                .toList();
+        return like.size() == 1 ? Optional.of(like.getFirst()) : Optional.empty();
+    }
+
     boolean readsSameTablesAs(QueryPlan other) {
         return mirrored.equals(other.mirrored);
     }

@@ -1,7 +1,5 @@
 package io.tidewater.query.server;
 
-import io.tidewater.dialect.shape.PlainTotals;
-import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.executor.operator.CompiledQuery;
 
 /** How one run of a query is answered. {@link Router} chooses it. Every route gives an answer that PostgreSQL could give. */
@@ -12,12 +10,9 @@ sealed interface Route {
     /** Shapes answer the query, or parts of it. Until they pay and are built, they only time its scans. */
     record Maintained(MaintainedAnswers.Form form) implements Route {}
 
-    /** All query nodes add up shares of one scan that is too large for the caches. */
-    record Spread(PlainTotals totals, SpreadScans.Planned scan) implements Route {}
-
     /** Java computes it, unless an equal query has. */
     record Middling(CompiledQuery compiled) implements Route {}
 
-    /** DuckDB computes it from the rows of its scans. It can take any query. */
+    /** DuckDB computes it from the rows of its scans, on this node or spread over several. It can take any query. */
     record DuckDb() implements Route {}
 }

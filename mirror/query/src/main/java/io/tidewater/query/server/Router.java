@@ -8,6 +8,8 @@ import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.Placement;
 import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.Spreading;
+import io.tidewater.engine.spread.Fragments;
 import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.Statement;
@@ -15,6 +17,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * runs like it have been small             Small        hands over if its scans say otherwise
  * it has run before, and has a shape       Maintained   hands over while no state answers it
- * only totals, of more than the caches     Spread
  * runs like it have not been large         Middling     hands over if it proves large
- * anything else                            DuckDb
+ * anything else                            DuckDb       spread over the query nodes, if that pays
  * </pre>
  *
  * The first line that fits is taken. A query is handed over only to a later line, and before any of its rows has left.
@@ -38,15 +40,22 @@ final class Router {
     private final QueryEngine engine;
     private final JavaRuns java;
     private final MaintainedAnswers maintained;
-    private final SpreadTotals spread;
+    private final SpreadTotals totals;
+    private final SpreadQueries spread;
     private final Counter duckDbRuns;
     private final long maxJavaRows;
 
-    Router(NodeContext context, QueryEngine engine, MaintainedAnswers maintained, SpreadScans scans) {
+    Router(
+            NodeContext context,
+            QueryEngine engine,
+            MaintainedAnswers maintained,
+            SpreadScans scans,
+            Fragments fragments) {
         this.engine = engine;
         this.maintained = maintained;
         java = new JavaRuns(context, engine);
-        spread = new SpreadTotals(context, scans, engine);
+        totals = new SpreadTotals(context, scans, engine);
+        spread = new SpreadQueries(context, fragments);
         duckDbRuns = context.metrics().counter("duckdb_runs");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
     }
@@ -74,10 +83,9 @@ final class Router {
     }
 
     private Route routeOfScan(BoundQuery query) {
-        return spread.routeOf(query)
-                .or(() -> JavaRuns.compiled(query)
-                        .filter(_ -> !query.plan().sizes().isLarge(query.sizeKey()))
-                        .map(Route.Middling::new))
+        return JavaRuns.compiled(query)
+                .filter(_ -> !query.plan().sizes().isLarge(query.sizeKey()))
+                .<Route>map(Route.Middling::new)
                 .orElseGet(Route.DuckDb::new);
     }
 
@@ -94,7 +102,6 @@ final class Router {
                 yield rows != null ? engine.open(rows, query.running()) : answer(query, routeOfManyRows(query));
             }
             case Route.Maintained(var form) -> maintained.answer(form, query, () -> answer(query, routeOfScan(query)));
-            case Route.Spread totals -> spread.answer(totals, query);
             case Route.Middling(var compiled) -> byScans(query, compiled, true);
             case Route.DuckDb _ -> byScans(query, null, true);
         };
@@ -110,13 +117,17 @@ final class Router {
      * DuckDB reads a longer prefix of a recursion for as long as the last was too short: see {@link QueryPlan#again}.
      *
      * @param compiled what Java is to try first, if anything
+     * @param mayAvoidScans whether an earlier answer or other nodes may spare this node the scans
      */
-    private Answer byScans(BoundQuery query, @Nullable CompiledQuery compiled, boolean mayReuseAnswer) {
-        Job job = query.job(mayReuseAnswer);
-        Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, compiled);
+    private Answer byScans(BoundQuery query, @Nullable CompiledQuery compiled, boolean mayAvoidScans) {
+        Job job = query.job(mayAvoidScans);
+        Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, compiled, mayAvoidScans);
+        Spreading spreading = mayAvoidScans ? new SpreadRun(spread, query) : Spreading.NONE;
         for (int failed = 1; ; failed++) {
             try {
-                return failed == 1 ? engine.run(job, query.running(), inJava) : engine.run(job, query.running());
+                return failed == 1
+                        ? engine.run(job, query.running(), inJava, spreading)
+                        : engine.run(job, query.running());
             } catch (PgException e) {
                 job = query.with(query.plan().again(e, failed).orElseThrow(() -> e))
                         .job(false);
@@ -124,8 +135,11 @@ final class Router {
         }
     }
 
-    private @Nullable HeldRows beforeDuckDb(BoundQuery query, @Nullable CompiledQuery compiled) {
+    private @Nullable HeldRows beforeDuckDb(BoundQuery query, @Nullable CompiledQuery compiled, boolean maySpread) {
         HeldRows rows = compiled == null ? null : java.run(compiled, query, Size.MIDDLING);
+        if (rows == null && maySpread) {
+            rows = totals.answer(query).orElse(null);
+        }
         if (rows == null) {
             query.plan().sizes().noteUntried(query.sizeKey());
             duckDbRuns.increment();
@@ -149,10 +163,18 @@ final class Router {
                 .orElseGet(() -> routeOfScan(query));
         String name = switch (route) {
             case Route.Maintained _ -> "maintained";
-            case Route.Spread _ -> "totals on all query nodes";
-            case Route.Small _, Route.Middling _ -> size == Size.LARGE ? "DuckDB, " + placement : "Java";
-            case Route.DuckDb _ -> "DuckDB, " + placement;
+            case Route.Small _, Route.Middling _ -> size == Size.LARGE ? describeLarge(query, placement) : "Java";
+            case Route.DuckDb _ -> describeLarge(query, placement);
         };
         return new Description(name, shapes.text());
+    }
+
+    private String describeLarge(BoundQuery query, Placement placement) {
+        if (totals.suits(query)) {
+            return "totals on all query nodes";
+        }
+        var run = new SpreadRun(spread, query);
+        Optional<String> parts = placement == Placement.HEAVY || run.isExpected() ? run.describe() : Optional.empty();
+        return "DuckDB, " + parts.orElseGet(placement::toString);
     }
 }

@@ -11,7 +11,7 @@ import io.tidewater.dialect.shape.PlainTotals;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.engine.Answer;
+import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.StoredValues;
 import io.tidewater.engine.spread.SpreadScans;
@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Has all query nodes work out the counts, sums and bounds of a scan that is too large for the caches. */
 final class SpreadTotals {
+    private record Planned(PlainTotals totals, SpreadScans.Planned scan) {}
+
     private final SpreadScans scans;
     private final QueryEngine engine;
     private final Counter runs;
@@ -45,7 +47,16 @@ final class SpreadTotals {
         runs = context.metrics().counter("spread_scans");
     }
 
-    Optional<Route> routeOf(BoundQuery query) {
+    boolean suits(BoundQuery query) {
+        return plan(query).isPresent();
+    }
+
+    /** Empty if the query is of another kind. */
+    Optional<HeldRows> answer(BoundQuery query) {
+        return plan(query).map(planned -> answer(planned, query));
+    }
+
+    private Optional<Planned> plan(BoundQuery query) {
         QueryPlan plan = query.plan();
         PlainTotals form = plan.isRepeatable() && plan.translation().scans().size() == 1
                 ? forms.get(
@@ -72,18 +83,15 @@ final class SpreadTotals {
                 .filter(scan -> scan.split().columns().stream()
                                 .allMatch(column -> column.type().isLong())
                         && scan.split().filter().conditions().noneMatch(SpreadTotals::mayHaveIndex))
-                .map(scan -> new Route.Spread(form, scan));
+                .map(scan -> new Planned(form, scan));
     }
 
-    Answer answer(Route.Spread route, BoundQuery query) {
-        PlainTotals form = route.totals();
+    private HeldRows answer(Planned planned, BoundQuery query) {
+        PlainTotals form = planned.totals();
         return engine.runInJava(
-                query.job(true),
-                query.running(),
-                query.plan().translation().plan().slots(),
-                () -> {
+                query.running(), query.plan().translation().plan().slots(), () -> {
                     runs.increment();
-                    ColumnTotals totals = scans.totals(route.scan(), query.running());
+                    ColumnTotals totals = scans.totals(planned.scan(), query.running());
                     @Nullable
                     Object[] row = form.totals().stream()
                             .map(total -> value(total, form, totals))

@@ -1,5 +1,6 @@
 package io.tidewater.table.filter;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.table.schema.Value;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * and equal to itself, and the two zeros alike. Only {@link IsNull} accepts a null. There is no negation, so "unknown"
  * and "false" need not be told apart.
  */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
 public sealed interface Filter {
     Filter TRUE = new And(List.of());
     Filter FALSE = new Or(List.of());

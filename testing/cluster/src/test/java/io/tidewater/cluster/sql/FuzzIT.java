@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cluster.MirroredPostgres;
 import io.tidewater.testkit.QueryExecutor;
-import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.corpus.Probe;
@@ -13,14 +12,12 @@ import io.tidewater.testkit.fuzz.Campaign;
 import io.tidewater.testkit.fuzz.Report;
 import io.tidewater.testkit.fuzz.Samples;
 import io.tidewater.testkit.fuzz.Verdict.Outcome;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.postgresql.PGConnection;
 
 /** Generated queries get PostgreSQL's answers from a running cluster. {@code scripts/fuzz} runs other seeds. */
 class FuzzIT {
@@ -44,8 +41,7 @@ class FuzzIT {
                 knownCasesAgree(both, executor);
             }
             for (Campaign campaign : CAMPAIGNS) {
-                Report report =
-                        campaign.run(() -> inText(both.source()), () -> inText(both.live()), FuzzIT::askVersion18);
+                Report report = both.compare(campaign, LOCALE);
                 report.save(Path.of("target", "differential", "fuzz.txt"));
 
                 assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
@@ -54,20 +50,6 @@ class FuzzIT {
                         (campaign.queries() / 100 * 70 * QueryExecutor.values().length));
             }
         });
-    }
-
-    /** About one query in a million needs it, so each gets a server of its own. */
-    private static Answer askVersion18(Probe probe) {
-        try (var postgres = TestPostgres.start(18, "jit = off")) {
-            Corpus.createDatabase(postgres, "shop", LOCALE);
-            try (Connection source = inText(postgres.connect("shop"))) {
-                Samples.create(source);
-                Samples.change(source);
-                return Answer.of(source, probe);
-            }
-        } catch (IOException | SQLException e) {
-            throw new IllegalStateException(e);
-        }
     }
 
     private static void knownCasesAgree(MirroredPostgres both, QueryExecutor executor) throws SQLException {
@@ -80,11 +62,5 @@ class FuzzIT {
             assertThat(verdicts.wrong()).isEmpty();
             assertThat(verdicts.same()).as("%s", verdicts.refused()).isEqualTo(cases.size());
         }
-    }
-
-    /** The driver would ask for binary values once it has seen a statement five times. */
-    private static Connection inText(Connection connection) throws SQLException {
-        connection.unwrap(PGConnection.class).setPrepareThreshold(0);
-        return connection;
     }
 }

@@ -1,0 +1,144 @@
+package io.tidewater.engine.spread;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Work;
+import io.tidewater.base.peer.CallKind;
+import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.engine.Answer;
+import io.tidewater.engine.FragmentCodec;
+import io.tidewater.engine.Job;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.RunningQuery;
+import io.tidewater.engine.spread.Fragment.ReadPoint;
+import io.tidewater.scan.Batch;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.SourceZones;
+import io.tidewater.table.vector.ColumnVector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the fragments of this node's queries on all query nodes, and those of its peers' queries here. */
+public final class Fragments {
+    private static final Crew.Calls<Fragment, List<Batch>> CALLS = new Crew.Calls<>(
+            new CallKind(17, CallKind.Traffic.BULK),
+            FragmentCodec::encode,
+            reply -> FragmentCodec.decodeRows(reply).orElseThrow(PartsTooLarge::new));
+
+    /** A result is on the heap as batches, in a buffer that doubles, and as a message. */
+    private static final int COPIES_WHILE_SENT = 4;
+
+    private final NodeContext context;
+    private final QueryEngine engine;
+    private final QueryPeers peers;
+    private final BiFunction<ReadPoint, Cancellation, Optional<Snapshot>> snapshots;
+    private final Counter runs;
+
+    /** A long query's last parts come when the node has long moved on. */
+    private final Cache<ReadPoint, Snapshot> inUse = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .scheduler(Scheduler.systemScheduler())
+            .maximumSize(64)
+            .expireAfterAccess(Duration.ofMinutes(2))
+            .build();
+
+    /** @param snapshots gives this node's at a position, if it has that */
+    public Fragments(
+            NodeContext context,
+            QueryEngine engine,
+            QueryPeers peers,
+            BiFunction<ReadPoint, Cancellation, Optional<Snapshot>> snapshots) {
+        this.context = context;
+        this.engine = engine;
+        this.peers = peers;
+        this.snapshots = snapshots;
+        runs = context.metrics().counter("spread_parts");
+        Crew.answer(peers, CALLS.kind(), this::answer);
+    }
+
+    /** How many take parts now, with this one. */
+    public int nodes() {
+        return 1 + Crew.working(peers).size();
+    }
+
+    /**
+     * The rows of all fragments, which stay charged to the calling thread's work.
+     *
+     * @param affinity equal for queries whose parts are best run by the same nodes
+     * @throws PartsTooLarge if one has too many, or there is no memory for all
+     */
+    public List<Batch> run(List<Fragment> fragments, Snapshot snapshot, int affinity, RunningQuery query) {
+        PartRunner<Fragment, List<Batch>> local =
+                (fragment, unwanted) -> QueryEngine.work(unwanted, () -> runHere(fragment, snapshot, unwanted));
+        Supplier<@Nullable List<Batch>> all =
+                () -> new Scatter<>(fragments, Crew.of(context, local, peers, CALLS), affinity, context.environment())
+                        .run(1, query, rows -> Work.charge(bytes(rows))).stream()
+                                .flatMap(List::stream)
+                                .toList();
+        return engine.whileSpread(query, fragments.getFirst().terms().isLong(), () -> Work.ifAffordable(all))
+                .orElseThrow(PartsTooLarge::new);
+    }
+
+    private byte[] answer(byte[] request, Cancellation unwanted) {
+        return QueryEngine.work(unwanted, () -> {
+            Fragment fragment = FragmentCodec.decode(request);
+            Snapshot snapshot = snapshotAt(fragment.terms(), unwanted);
+            // The SQL names the source's zones by their digest.
+            var _ = SourceZones.of(snapshot.database());
+            try {
+                List<Batch> rows = runHere(fragment, snapshot, unwanted);
+                Work.charge((COPIES_WHILE_SENT - 1) * bytes(rows));
+                return FragmentCodec.encodeRows(Optional.of(rows));
+            } catch (PartsTooLarge _) {
+                return FragmentCodec.encodeRows(Optional.empty());
+            }
+        });
+    }
+
+    private Snapshot snapshotAt(Fragment.Terms terms, Cancellation unwanted) {
+        Snapshot found = Optional.ofNullable(inUse.getIfPresent(terms.at()))
+                .or(() -> snapshots.apply(terms.at(), unwanted))
+                .orElseThrow(() -> new IllegalStateException("This node has no snapshot at " + terms.at()));
+        if (terms.isLong()) {
+            inUse.put(terms.at(), found);
+        }
+        return found;
+    }
+
+    private List<Batch> runHere(Fragment fragment, Snapshot snapshot, Cancellation unwanted) {
+        Fragment.Terms terms = fragment.terms();
+        var part = new RunningQuery(terms.tenant(), unwanted);
+        var job = new Job(fragment.call(), () -> snapshot.scan(terms.requests(), part), null);
+        List<Batch> rows = new ArrayList<>();
+        try (Answer answer = engine.runPart(job, part, terms.isLong())) {
+            long room = terms.maxBytes();
+            for (Batch batch; (batch = answer.next()) != null; ) {
+                long bytes = bytes(List.of(batch));
+                room -= bytes;
+                if (room < 0) {
+                    throw new PartsTooLarge();
+                }
+                Work.charge(bytes);
+                rows.add(batch);
+            }
+        }
+        runs.increment();
+        return rows;
+    }
+
+    private static long bytes(List<Batch> rows) {
+        return rows.stream()
+                .flatMap(batch -> batch.columns().stream())
+                .mapToLong(ColumnVector::retainedBytes)
+                .sum();
+    }
+}
