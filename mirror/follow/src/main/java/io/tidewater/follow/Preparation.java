@@ -112,6 +112,7 @@ final class Preparation {
         }
         prepare(warmer, tables, added);
         tables.forEach(warmer::fetchDeletes);
+        warmer.fetchRuns(tables);
         // The first pass takes long enough for further batches to arrive.
         for (int pass = 0; pass < 2 && timeline.history().canAdopt(version); pass++) {
             History adopted = timeline.history().adopt(version);

@@ -3,22 +3,33 @@ package io.tidewater.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.Longs;
+import com.google.common.reflect.Reflection;
+import com.sun.management.ThreadMXBean;
 import io.tidewater.apply.ApplyNode;
 import io.tidewater.apply.ApplyOptions;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Position;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
+import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
@@ -31,22 +42,35 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -55,13 +79,19 @@ import java.util.stream.Stream;
  * Times tenants' scans in one process, beside a real apply node and 1,000 commits a second. It prints each kind's CPU time every ten
  * seconds. The arguments are the number of orders, which have 22 lines each, the seconds to run, and the cache's size in MB.
  * With {@code -Dpause=S} apply stops after so many seconds, and with {@code -Dbulk=S} a transaction then rewrites 5M lines.
+ *
+ * <p>{@code -Dnodes=8 -Dtenants=100000 -Dcommits=25000 -Dqueries=1250} makes it one of eight nodes at the peak, behind a store with
+ * S3's latency. It follows all writes, but the history has only the rows of its own tenants, without the hundred largest.
+ * It loads those first.
  */
 final class SliceBenchmark {
     private static final Environment REAL = Environment.SYSTEM;
-    private static final int TENANTS = 10_000;
+    private static final int TENANTS = Integer.getInteger("tenants", 10_000);
+    private static final int NODES = Integer.getInteger("nodes", 1);
+    private static final int COMMITS_PER_SECOND = Integer.getInteger("commits", 1000);
     private static final int LINES_EACH = 22;
-    private static final int QUERIES_PER_SECOND = 5000;
-    private static final int READERS = 4;
+    private static final int QUERIES_PER_SECOND = Integer.getInteger("queries", 5000);
+    private static final int READERS = NODES == 1 ? 4 : 16;
 
     private static final TableSchema ORDERS = table(1, "orders", 1, "id", "tenant", "code", "status", "time", "amount");
     private static final TableSchema LINES = table(2, "lines", 2, "id", "line", "sku", "status", "time", "amount");
@@ -83,6 +113,8 @@ final class SliceBenchmark {
     private final Map<String, Tally> tallies = new ConcurrentSkipListMap<>();
     private final AtomicInteger objects = new AtomicInteger();
     private final AtomicLong orders;
+    private final Queue<Long> waits = new ConcurrentLinkedQueue<>();
+    private final Map<String, Long> totals = new HashMap<>();
 
     private SliceBenchmark(long orders) {
         this.orders = new AtomicLong(orders);
@@ -95,16 +127,28 @@ final class SliceBenchmark {
 
     private void run(int seconds, long cacheBytes) throws Exception {
         TABLES.forEach(mirror::define);
-        commit(LongStream.range(0, orders.get()).toArray(), new long[0]);
-        Duration retention = Duration.ofMinutes(2);
+        commit(
+                LongStream.range(0, orders.get())
+                        .parallel()
+                        .filter(SliceBenchmark::isInHistory)
+                        .toArray(),
+                new long[0]);
+        Duration retention = Duration.ofMinutes(1);
         var apply = ApplyNode.start(
                 REAL,
                 mirror.store,
                 new ApplyOptions(
-                        "test", mirror.id, Duration.ofSeconds(10), retention, retention, Limits.forHeap(2L << 30, 3)),
+                        "test", mirror.id, Duration.ofSeconds(10), retention, retention, Limits.forHeap(4L << 30, 4)),
                 new Metrics(REAL));
-        var options = new FollowerOptions(cacheBytes, 8L << 30, Long.MAX_VALUE, null, retention, Duration.ofMillis(10));
-        try (var node = new MirrorFollower(REAL, mirror.store, mirror.id, options).startThreads()) {
+        Path cache = Files.createTempDirectory("slices");
+        var options =
+                new FollowerOptions(cacheBytes, 4L << 30, Long.MAX_VALUE, cache, retention, Duration.ofMillis(10));
+        Environment own = Environment.onThreads(
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("store-io").daemon().factory()),
+                REAL.cpu());
+        try (var node = new MirrorFollower(own, NODES == 1 ? mirror.store : delayed(mirror.store), mirror.id, options)
+                .startThreads()) {
             while (node.latest(Database.LIVE)
                     .flatMap(live -> live.target(LINES.id()))
                     .filter(lines -> lines.liveRows() > 0)
@@ -112,32 +156,134 @@ final class SliceBenchmark {
                 mirror.publish(0, List.of());
                 REAL.sleep(Duration.ofMillis(250));
             }
+            if (NODES > 1) {
+                train(node);
+            }
             for (int i = 0; i < READERS; i++) {
                 var random = new Random(i);
                 Thread.ofPlatform().daemon().name("reader").start(() -> read(node, random));
             }
             var random = new Random(-1);
+            long history = orders.get();
             long start = REAL.nanoTime();
             for (int batch = 1; batch <= 4 * seconds; batch++) {
                 long first = orders.get();
+                int booked = COMMITS_PER_SECOND * 65 / 400;
                 commit(
-                        LongStream.range(first, first + 162).toArray(),
+                        LongStream.range(first, first + booked).toArray(),
                         batch == 4 * Integer.getInteger("bulk", 0)
                                 ? LongStream.range(0, Math.min(first, 5_000_000 / LINES_EACH))
                                         .toArray()
-                                : random.longs(88, Math.max(0, first - 50_000), first)
+                                : amended(random, first, history)
                                         .sorted()
                                         .distinct()
                                         .toArray());
-                orders.addAndGet(162);
+                orders.addAndGet(booked);
                 REAL.sleep(Duration.ofNanos(Math.max(0, start + batch * 250_000_000L - REAL.nanoTime())));
                 if (batch == 4 * Integer.getInteger("pause", seconds)) {
                     apply.close();
                 }
                 if (batch % 40 == 0) {
                     report(batch / 4, node.latest(Database.LIVE).orElseThrow());
+                    reportCosts(node.splitRunner().orElseThrow().caches());
                 }
             }
+        } finally {
+            MoreFiles.deleteRecursively(cache, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** A tenth are of any age. */
+    private static LongStream amended(Random random, long end, long history) {
+        int count = COMMITS_PER_SECOND * 35 / 400;
+        return LongStream.concat(
+                        random.longs(count * 9L / 10, Math.max(0, end - 50L * COMMITS_PER_SECOND), end),
+                        random.longs(count / 10, 0, end))
+                .filter(order -> order >= history || isInHistory(order));
+    }
+
+    private static boolean isInHistory(long order) {
+        return isOwn(tenantOf(order));
+    }
+
+    private static boolean isOwn(long tenant) {
+        return NODES == 1 || (tenant >= 100 && tenant % NODES == 0);
+    }
+
+    private static ObjectStore delayed(ObjectStore store) {
+        return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            REAL.sleep(Duration.ofNanos(
+                    (long) (27e6 * Math.exp(0.62 * REAL.random().nextGaussian()))));
+            return method.invoke(store, arguments);
+        });
+    }
+
+    /** Has apply build the runs, and loads the node's tenants. */
+    private void train(MirrorFollower node) {
+        Supplier<Snapshot> live = () -> node.latest(Database.LIVE).orElseThrow();
+        Function<TableSchema, IndexRequest> want =
+                table -> IndexRequest.want(table.id(), table.equals(LINES) ? 1 : 2, Scans.ids(table.columns()));
+        Stream.of(
+                        want.apply(ORDERS).orderedBy(5),
+                        want.apply(LINES).under(List.of(new Ancestor(ORDERS.id(), 1, 2))),
+                        want.apply(EVENTS).under(List.of(new Ancestor(ORDERS.id(), 3, 2))))
+                .forEach(request -> IndexRequests.send(REAL, mirror.store, request));
+        for (int settled = 0;
+                settled < 40;
+                settled += TABLES.stream().allMatch(table -> isCovered(live.get(), table)) ? 1 : 0) {
+            mirror.publish(0, List.of());
+            REAL.sleep(Duration.ofMillis(250));
+        }
+        TableCaches caches = node.splitRunner().orElseThrow().caches();
+        reportCosts(caches);
+        long start = REAL.nanoTime();
+        Queue<Value> tenants =
+                new ConcurrentLinkedQueue<>(live.get().tenants(ORDERS.id(), 2).listed(Cancellation.NONE));
+        tenants.removeIf(tenant -> !isOwn(ValueOrder.number(tenant)));
+        REAL.inParallel(Collections.nCopies(32, tenants), queue -> {
+            for (Value tenant; (tenant = queue.poll()) != null; ) {
+                live.get().tenants(ORDERS.id(), 2).load(tenant, Cancellation.NONE);
+            }
+            return queue;
+        });
+        System.out.printf("Loaded in %d s%n", (REAL.nanoTime() - start) / 1_000_000_000);
+        reportCosts(caches);
+    }
+
+    private static boolean isCovered(Snapshot live, TableSchema table) {
+        return live.target(table.id())
+                .filter(state -> state.indexes().values().stream()
+                        .anyMatch(index -> index.uncovered(state).isEmpty()))
+                .isPresent();
+    }
+
+    /** Since the last call. */
+    private void reportCosts(TableCaches caches) {
+        Map<String, Long> now = new TreeMap<>();
+        var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            String name = thread.getName().replaceAll("[-0-9]+$", "");
+            now.merge(name + " ms", threads.getThreadCpuTime(thread.threadId()) / 1_000_000, Long::sum);
+            now.merge(name + " MB", threads.getThreadAllocatedBytes(thread.threadId()) >> 20, Long::sum);
+        }
+        now.put("requests", caches.storage().fetches());
+        now.put("fetched MB", caches.storage().bytesFetched() >> 20);
+        now.put("loads", caches.slices().loads());
+        now.replaceAll((name, total) -> total - Objects.requireNonNullElse(totals.put(name, total), 0L));
+        now.values().removeIf(added -> added <= 0);
+        BoundedCache memory = caches.storage().memory();
+        System.out.printf(
+                "  %s%n  slices: %d MB of memory, %d MB of disk%n",
+                now,
+                (memory.shelterBytes() - memory.roomInShelter()) >> 20,
+                caches.chunkStore().bytes() >> 20);
+        List<Long> micros = List.copyOf(waits);
+        waits.clear();
+        if (!micros.isEmpty()) {
+            System.out.printf(
+                    "  waits in us, by thousandths: %s%n",
+                    Maps.transformValues(
+                            Quantiles.scale(1000).indexes(500, 900, 990, 999).compute(micros), Math::round));
         }
     }
 
@@ -170,7 +316,12 @@ final class SliceBenchmark {
                 ;
                 due = Math.max(due + 8_000_000_000L * READERS / QUERIES_PER_SECOND, REAL.nanoTime() - 100_000_000)) {
             REAL.sleep(Duration.ofNanos(Math.max(0, due - REAL.nanoTime())));
-            long tenant = random.nextInt(20) == 0 ? tenantOf(random.nextLong()) : random.nextInt(TENANTS);
+            long tenant = NODES == 1 && random.nextInt(20) == 0
+                    ? tenantOf(random.nextLong())
+                    : random.longs(0, TENANTS)
+                            .filter(SliceBenchmark::isOwn)
+                            .findFirst()
+                            .orElseThrow();
             statements(tenant, random).forEach((name, requests) -> {
                 Snapshot live = node.latest(Database.LIVE).orElseThrow();
                 long began = REAL.nanoTime();
@@ -183,6 +334,7 @@ final class SliceBenchmark {
                     }
                 }
                 var tally = new Tally(1, threads.getCurrentThreadCpuTime() - before, rows, REAL.nanoTime() - began);
+                waits.add(tally.slowestNanos / 1000);
                 tallies.merge(
                         (name.startsWith("by") ? "" : tenant < 100 ? "large " : "small ") + name, tally, Tally::plus);
             });
@@ -207,6 +359,10 @@ final class SliceBenchmark {
         page.put("lines of window", List.of(ScanRequest.of(ORDERS.id(), List.of(1), lately), lines));
         page.put("lines of newest", List.of(newest, lines));
         page.put("events", List.of(ScanRequest.of(ORDERS.id(), List.of(3), mine), events));
+        if (NODES > 1) {
+            page.put("all lines", List.of(ScanRequest.of(ORDERS.id(), List.of(1), mine), lines));
+            return page;
+        }
         page.put(
                 "by key",
                 List.of(ScanRequest.of(ORDERS.id(), List.of(3, 4), Filter.equal(1, new Value.OfLong(order)))));
@@ -231,7 +387,11 @@ final class SliceBenchmark {
     }
 
     private Stream<Step> segments(TableSchema table, long[] ids, Operation operation) {
-        return Lists.partition(Longs.asList(ids), 20_000).stream().map(some -> {
+        // At the peak, as few orders have an event as in the main job.
+        long[] having = table.equals(EVENTS) && NODES > 1
+                ? Arrays.stream(ids).filter(id -> id % 16 == 0).toArray()
+                : ids;
+        return Lists.partition(Longs.asList(having), 20_000).stream().map(some -> {
             int each = table.equals(LINES) ? LINES_EACH : 1;
             List<ColumnVector> vectors = new ArrayList<>();
             for (Column column : table.columns()) {

@@ -30,6 +30,7 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.slice.Tenants;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.parquet.DataFile;
@@ -53,11 +54,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tenants that are kept on disk, or read from their runs for each query. */
 @Slow
@@ -80,7 +84,7 @@ class TenantsBeyondMemoryTest {
                 book.node(AMPLE, AMPLE, null), book.node(700_000, AMPLE, directory), book.node(TINY, TINY, null)));
         Set<String> ways = new TreeSet<>();
         for (int round = 1; round <= Integer.getInteger("rounds", 18); round++) {
-            change(random);
+            change(random, round <= 9);
             nodes.forEach(MirrorFollower::step);
             if (round % 4 == 0) {
                 book.apply();
@@ -226,6 +230,27 @@ class TenantsBeyondMemoryTest {
                 .isEqualTo(4);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {AMPLE, TINY / 10})
+    void aTableThatIsJoinedByItsKeyIsReadByItsOwnTenantUntilThatLacksAKey(long cacheBytes) {
+        MirrorFollower node = book.node(cacheBytes, cacheBytes, null);
+        LongStream.range(0, TENANTS)
+                .filter(tenant -> tenant % 3 != 0)
+                .forEach(tenant -> scans(node, rowsOf(ORDERS, tenant, 0), rowsOf(INVOICES, tenant, 0)));
+        Supplier<Scan> invoices =
+                () -> scans(node, rowsOf(ORDERS, LARGE, 0), sibling(INVOICES)).getLast();
+        assertThat(invoices.get().counts().index()).get().asString().startsWith("covering index on tenant");
+        assertThat(Scans.rows(invoices.get())).hasSize(4000);
+
+        var moved = new Row(3, SMALL, 3);
+        book.written.begin();
+        book.put(INVOICES, moved);
+        book.written.publish(0);
+        node.step();
+
+        assertThat(Scans.rows(invoices.get())).contains(moved.values());
+    }
+
     @Test
     void slicesOutlastChangesToColumnsThatTheyDoNotHold() {
         MirrorFollower node = book.node(AMPLE, AMPLE, null);
@@ -254,21 +279,29 @@ class TenantsBeyondMemoryTest {
         assertThat(caches(node).slices().loads()).isEqualTo(1);
     }
 
-    private void change(Random random) {
+    /** @param alike whether an order and its invoice change together */
+    private void change(Random random, boolean alike) {
         book.written.begin();
         for (int i = 0; i < 60; i++) {
             int table = random.nextInt(ORDERS, LINES + 1);
             long order = random.nextBoolean() ? 997L * random.nextInt(14) : random.nextInt(FIRST_ORDERS + 500);
             long id = table == LINES ? Words.mix(LINES_EACH * order + random.nextInt(LINES_EACH + 2)) : order;
-            if (random.nextInt(5) == 0) {
-                book.delete(table, id);
-            } else {
-                book.put(
-                        table,
-                        new Row(id, table == LINES ? order : tenant(random), random.nextInt(FIRST_ORDERS + 500)));
+            var row = new Row(id, table == LINES ? order : tenant(random), random.nextInt(FIRST_ORDERS + 500));
+            boolean deletes = random.nextInt(5) == 0;
+            for (int changed :
+                    table != LINES && (alike || random.nextInt(40) > 0) ? List.of(ORDERS, INVOICES) : List.of(table)) {
+                if (deletes) {
+                    book.delete(changed, id);
+                } else {
+                    book.put(changed, row);
+                }
             }
         }
         book.written.publish(0);
+    }
+
+    private static ScanRequest sibling(int table) {
+        return new ScanRequest(table, false, COLUMNS, Filter.TRUE, null, List.of(new SemiJoin(ID, 0, ID)));
     }
 
     private static long tenant(Random random) {
@@ -298,6 +331,16 @@ class TenantsBeyondMemoryTest {
                 table, false, COLUMNS, rowsOf(table, tenant, since).filter(), topN, List.of());
         if (random.nextInt(4) == 0) {
             return List.of("parents " + check(scans(node, first).getFirst(), parents, passing));
+        }
+        if (random.nextInt(3) == 0) {
+            int other = ORDERS + INVOICES - table;
+            Set<Long> ids = parents.stream().map(Row::id).collect(Collectors.toSet());
+            List<Row> all = List.copyOf(book.rows(other));
+            return List.of("siblings "
+                    + check(
+                            scans(node, first, sibling(other)).getLast(),
+                            all.stream().filter(row -> ids.contains(row.id())).toList(),
+                            all));
         }
         List<Scan> scans = scans(
                 node,

@@ -205,6 +205,11 @@ public final class ChunkScan implements TableScan {
                 : Long.MIN_VALUE;
     }
 
+    @Nullable
+    Tenant tenant() {
+        return source.tenant;
+    }
+
     /** Null unless its rows are one tenant's, and the column is their key. */
     @Nullable
     Parents asParents(TableSchema table, Column column) {
@@ -226,12 +231,9 @@ public final class ChunkScan implements TableScan {
 
     @Override
     public Optional<ValueSet> values(Column column) {
-        return TableScan.valuesOf(column, vectors(column));
-    }
-
-    /** The column's value in each of its rows. They are made as they are asked for. */
-    public List<ColumnVector> vectors(Column column) {
-        return Lists.transform(shares, share -> share.chunk.column(column).take(share.selected()));
+        return TableScan.valuesOf(
+                column,
+                Lists.transform(shares, share -> share.chunk.column(column).take(share.selected())));
     }
 
     /** The different values of a column, without null. For a scan of few rows. */

@@ -1,8 +1,12 @@
 package io.tidewater.scan.run;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.base.Work;
 import io.tidewater.scan.ScanCounts;
+import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
+import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.Indexes;
 import io.tidewater.scan.index.Parents;
@@ -10,10 +14,13 @@ import io.tidewater.scan.split.Estimates;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.TableView;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType.Kind;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
@@ -106,7 +113,15 @@ final class IndexChoice {
         lookups.sort(Comparator.comparingDouble(Lookup::promise).reversed());
         IndexDemand demand = reference.caches().indexDemand();
         for (Lookup lookup : lookups) {
-            Optional<TableScan> scan = scanOf(lookup.gathering, split, reference, recent);
+            // The children of many tenants' parents lie all over the runs.
+            boolean together = !requireNonNull(lookup.gathering.sought().index())
+                            .definition()
+                            .isChild()
+                    || lookup.gathering.sought().parents() != null
+                    || reference.tenantColumnId().isPresent();
+            Optional<TableScan> scan = together || !isInRecentFiles(split, reference)
+                    ? scanOf(lookup.gathering, split, reference, recent || !together ? ROWS_PER_ENTRY : 2)
+                    : Optional.empty();
             if (scan.isPresent()) {
                 int columnId = lookup.condition.column().id();
                 demand.insist(IndexRequest.use(table.id(), columnId));
@@ -129,6 +144,41 @@ final class IndexChoice {
                             table.id(), condition.column().id(), layout.ids().asList())));
         }
         return Optional.empty();
+    }
+
+    /** The same for a search by keys that another table has for one tenant, if this table has them all under that tenant too. */
+    static Optional<TableScan> readKeysOfTenant(
+            Split split, TableReference reference, Predicate.Within keys, ChunkScan.Tenant tenant) {
+        TableSchema schema = split.table().schema();
+        Column own = schema.column(
+                        reference.tenantColumnId().orElse(keys.column().id()))
+                .orElse(keys.column());
+        if (!schema.keyColumnIds().equals(List.of(keys.column().id()))
+                || own.id() == keys.column().id()
+                || keys.values().listed() <= KeyPrefetcher.MAX_KEYS
+                || !StatementScans.compareAlike(own.type(), tenant.column().type())) {
+            return Optional.empty();
+        }
+        var layout = new ChunkLayout(schema, reference.needed()::contains);
+        TableIndex index =
+                Indexes.best(reference.parts(), reference.caches().of(schema.id()), own.id(), List.of(), layout.ids());
+        if (index == null || index.definition().isChild()) {
+            return Optional.empty();
+        }
+        var condition = new Predicate.Within(own, ValueSet.of(ValueOrder.of(own.type()), List.of(tenant.value())));
+        var sought = new Gathering.Sought(index, condition, null, new Predicate.All(List.of(condition, keys)), layout);
+        var gathering =
+                new Gathering(reference.parts(), reference.caches(), reference.reading(), sought, Long.MAX_VALUE);
+        if (!gathering.isCovering() || gathering.coveredRows() == 0) {
+            return Optional.empty();
+        }
+        ScanCounts counts =
+                reference.parts().allSkipped().through(gathering.describe().orElseThrow());
+        var source = new ChunkScan.Source(List.of(), new ChunkScan.Tenant(own, tenant.value()), () -> counts);
+        return Work.ifAffordable(() -> gathering.read(new Gathering.Limit(Integer.MAX_VALUE, Long.MAX_VALUE, 0), true))
+                .filter(chunks -> chunks.stream().mapToLong(Chunk::liveRows).sum()
+                        == keys.values().listed())
+                .map(chunks -> ChunkScan.of(chunks, split.filter(), split.columns(), source, reference.reading()));
     }
 
     /** @param recent whether a scan would read only recent files, which the caches hold */
@@ -154,9 +204,15 @@ final class IndexChoice {
                                 && index.definition().isChild());
     }
 
+    private static boolean isInRecentFiles(Split split, TableReference reference) {
+        TableView view = reference.caches().view(split.table());
+        return Estimates.keysAskedFor(split) < Integer.MAX_VALUE
+                && split.slices().stream().allMatch(slice -> view.isRecent(slice.part()));
+    }
+
     /** Empty if it proves too large, or the index damaged. */
     private static Optional<TableScan> scanOf(
-            Gathering gathering, Split split, TableReference reference, boolean recent) {
+            Gathering gathering, Split split, TableReference reference, int rowsPerEntry) {
         ScanCounts counts =
                 reference.parts().allSkipped().through(gathering.describe().orElseThrow());
         var source = new ChunkScan.Source(
@@ -167,7 +223,7 @@ final class IndexChoice {
                 () -> counts);
         long spared = Math.min(gathering.coveredRows(), split.rows());
         if (gathering.isCovering()) {
-            long most = Math.max(FEW_ENTRIES, spared / (recent ? ROWS_PER_ENTRY : 2));
+            long most = Math.max(FEW_ENTRIES, spared / rowsPerEntry);
             return Optional.ofNullable(gathering.unlessStopped(gathering::entries))
                     .filter(_ -> gathering.mayHaveAtMost(most))
                     .map(_ -> new RunScan(gathering, split.columns(), source, reference.caches(), reference.reading())

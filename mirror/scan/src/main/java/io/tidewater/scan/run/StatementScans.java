@@ -149,6 +149,7 @@ public final class StatementScans {
                                     .narrowed(
                                             unfound,
                                             term,
+                                            source instanceof ChunkScan held ? held.tenant() : null,
                                             source instanceof ChunkScan held
                                                     ? held.asParents(
                                                             references

@@ -112,12 +112,16 @@ record TableReference(
     }
 
     /** The scan with the values that the other side of a join has. */
-    TableScan narrowed(SplitScan scan, Predicate.Within values, @Nullable Parents parents) {
+    TableScan narrowed(
+            SplitScan scan, Predicate.Within values, ChunkScan.@Nullable Tenant tenant, @Nullable Parents parents) {
         SplitScan narrowed = scan.narrowed(values);
         boolean mayGain = values.values().listed() > 0 && scan.estimatedRows() > ParquetWriter.ROW_GROUP_ROWS;
         Optional<TableScan> indexed = mayGain
                 ? IndexChoice.read(narrowed.split(), this, term -> term.equals(values) ? parents : null)
                 : Optional.empty();
+        if (indexed.isEmpty() && tenant != null) {
+            indexed = IndexChoice.readKeysOfTenant(narrowed.split(), this, values, tenant);
+        }
         if (indexed.isEmpty()) {
             AwaitedIndexes.delay(narrowed, parts, caches);
         }

@@ -78,6 +78,8 @@ final class KeptSlice {
         }
     }
 
+    private record Proof(KeptSlice outer, Containment containment) {}
+
     private final SearchedColumn searched;
     private final Value tenant;
     private final @Nullable Parent parent;
@@ -87,6 +89,9 @@ final class KeptSlice {
     private volatile List<Slice> versions = List.of();
 
     private volatile List<KeptSlice> children = List.of();
+
+    /** One that is lost to another thread's is made again. */
+    private volatile List<Proof> proofs = List.of();
 
     private volatile boolean dropped;
     private volatile long allowance = FIRST_ALLOWANCE;
@@ -111,6 +116,13 @@ final class KeptSlice {
 
     Value tenant() {
         return tenant;
+    }
+
+    void noteWanted() {
+        var _ = slot.getIfPresent();
+        if (idleRounds != 0) {
+            idleRounds = 0;
+        }
     }
 
     /** For a tenant that is known to recur. */
@@ -177,10 +189,7 @@ final class KeptSlice {
         if (allowance == REFUSED) {
             return null;
         }
-        var _ = slot.getIfPresent();
-        if (idleRounds != 0) {
-            idleRounds = 0;
-        }
+        noteWanted();
         List<Slice> known = versions;
         if (!known.isEmpty()
                 && tables.batch() <= known.getLast().batch()
@@ -238,6 +247,14 @@ final class KeptSlice {
             });
         }
         known.forEach(Slice::noteKept);
+        if (idleRounds > 1 && !proofs.isEmpty()) {
+            // They keep old chunks alive.
+            proofs = List.of();
+        }
+        for (Proof proof : proofs) {
+            proof.containment.inner().chunks().forEach(Chunk::noteKept);
+            proof.containment.outer().chunks().forEach(Chunk::noteKept);
+        }
         for (KeptSlice child : children) {
             child.keepUp(tables, batch, reading);
         }
@@ -266,6 +283,36 @@ final class KeptSlice {
                 && (weight.bytes > Math.max(SMALL_BYTES, storage.memory().roomInShelter())
                         || weight.storedBytes
                                 > Math.max(SMALL_BYTES, storage.disk().roomInShelter() / 2));
+    }
+
+    /** Whether another place of its tenant has all the values that this one has. It remembers that, so as to compare only changes the next time. */
+    @SuppressWarnings("ReferenceEquality") // A slice that has not changed shares its list.
+    boolean liesWithin(KeptSlice outer, Containment claim) {
+        Containment earlier = null;
+        List<Proof> others = new ArrayList<>(0);
+        for (Proof proof : proofs) {
+            Containment known = proof.containment;
+            if (proof.outer.searched.equals(outer.searched)
+                    && known.inner().column().id() == claim.inner().column().id()
+                    && known.outer().column().id() == claim.outer().column().id()) {
+                earlier = proof.outer.equals(outer) ? known : null;
+            } else {
+                others.add(proof);
+            }
+        }
+        if (earlier != null
+                && earlier.inner().chunks() == claim.inner().chunks()
+                && earlier.outer().chunks() == claim.outer().chunks()) {
+            return true;
+        }
+        Containment start = earlier;
+        boolean holds =
+                Work.briefly(() -> Work.ifAffordable(() -> claim.holds(start))).orElse(false);
+        if (holds) {
+            others.add(new Proof(outer, claim));
+        }
+        proofs = List.copyOf(others);
+        return holds;
     }
 
     void drop() {

@@ -258,6 +258,19 @@ final class SearchedColumn {
         return other.name().equals(column.name()) && StatementScans.compareAlike(other.type(), column.type());
     }
 
+    /** For a table's key: its column that most likely has the same tenants as another table's. Null if there is none. */
+    @Nullable
+    SearchedColumn ownTenantsLike(SearchedColumn tenants) {
+        if (isKey() && !tenants.table.equals(table)) {
+            for (Column other : table.schema().columns()) {
+                if (other.id() != column.id() && tenants.namesTenantsOf(other)) {
+                    return table.by(other.id());
+                }
+            }
+        }
+        return null;
+    }
+
     /** The parent that its rows are placed under, if that has the tenant itself. */
     @Nullable
     Ancestor onlyAncestor() {

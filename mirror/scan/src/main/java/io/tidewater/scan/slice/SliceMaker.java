@@ -92,10 +92,9 @@ final class SliceMaker {
         List<Chunk> chunks = changed(earlier.chunks(), earlier.values(), rows, changes.groupsThrough(earlier.batch()));
         ColumnVector added = null;
         if (values instanceof SliceValues.OfParents now && earlier.values() instanceof SliceValues.OfParents before) {
-            List<ColumnVector> candidates = now.newSince(before, earlier.position());
-            added = candidates.isEmpty() ? null : before.lacking(ColumnVector.concat(candidates));
+            added = before.lacking(now.newSince(before, earlier.position()));
         }
-        if (added == null || added.size() == 0) {
+        if (added == null) {
             return earlier.advanced(chunks, values, 0, tables);
         }
         var condition = new Predicate.Within(column, ValueSet.ofVectors(order, List.of(added)));

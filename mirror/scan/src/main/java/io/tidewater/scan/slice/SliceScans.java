@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.ImmutableIntArray;
-import io.tidewater.base.Work;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
@@ -28,7 +27,6 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.TableIndex;
-import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -258,7 +256,10 @@ public final class SliceScans {
             if (way.join == null) {
                 readTenants(reference, requireNonNull(reference.search));
             } else {
-                readChildren(reference, way.join, requireNonNull(references[way.join.otherScan()]));
+                Reference parent = requireNonNull(references[way.join.otherScan()]);
+                if (!readAsSibling(reference, way.join, parent)) {
+                    readChildren(reference, way.join, parent);
+                }
             }
         } catch (MissingFileException | CorruptDataException _) {
             // The overlay may name a segment that this snapshot does not. If it is one of its own, the plain scan will
@@ -320,6 +321,46 @@ public final class SliceScans {
                     .loadOthersSoon(place.tenant()));
         }
         return slice;
+    }
+
+    /**
+     * A table that is joined by its key, and names tenants itself, needs no slice under the parent as long as the tenant's own has all
+     * the keys. Returns false if it does need one.
+     */
+    private boolean readAsSibling(Reference reference, SemiJoin join, Reference parent) {
+        SearchedColumn key = requireNonNull(reference.table.by(join.columnId()));
+        KeptSlice above = parent.places.getFirst();
+        Column parentColumn = parent.column(join.otherColumnId());
+        SearchedColumn own = key.ownTenantsLike(above.descent().top());
+        if (own == null || parent.places.size() != 1 || above.childIfKept(key, parentColumn) != null) {
+            return false;
+        }
+        var _ = own.ifKept(above.tenant()) != null || own.admits(above.tenant(), reference.parts);
+        own.noteUsed(reference.needed);
+        KeptSlice place = own.of(above.tenant());
+        place.allowAnySize();
+        Slice slice = readTenant(place, reference.needed, () -> 0);
+        if (slice != null
+                && !(reference.isServed() && hasAllOf(parent, parentColumn, new Above(place, slice, key.column())))) {
+            return false;
+        }
+        reference.noteSearch(own);
+        reference.tenants = parent.tenants;
+        add(reference, place, slice);
+        reference.scan = slice == null ? null : scanOf(reference, own, Predicate.All.TRUE);
+        return true;
+    }
+
+    private boolean hasAllOf(Reference parent, Column parentColumn, Above other) {
+        return parent.places
+                .getFirst()
+                .liesWithin(
+                        other.place,
+                        new Containment(
+                                new SliceValues.OfParents(
+                                        parent.slices.getFirst().chunks(), parentColumn),
+                                new SliceValues.OfParents(other.slice.chunks(), other.column),
+                                tables.position().value()));
     }
 
     private void readChildren(Reference reference, SemiJoin join, Reference parent) {
@@ -392,13 +433,11 @@ public final class SliceScans {
         tenants.noteUsed(needed);
         KeptSlice place = tenants.of(own.tenant());
         Slice slice = readTenant(place, needed, () -> 0);
-        List<ColumnVector> values = requireNonNull(parent.scan).vectors(parentColumn);
+
         return slice != null
                         && tenants.table()
                                 .serves(tables.parts(placed.tableId()).table().schema(), needed)
-                        && Work.briefly(() -> Work.ifAffordable(
-                                        () -> new SliceValues.OfParents(slice.chunks(), join).hasAll(values)))
-                                .orElse(false)
+                        && hasAllOf(parent, parentColumn, new Above(place, slice, join))
                 ? new Above(place, slice, join)
                 : null;
     }

@@ -89,13 +89,13 @@ sealed interface SliceValues {
             return found;
         }
 
-        boolean hasAll(List<ColumnVector> candidates) {
-            return candidates.isEmpty()
-                    || lacking(ColumnVector.concat(List.copyOf(candidates))).size() == 0;
-        }
-
-        /** Those of the candidates that are neither null nor among its values. */
-        ColumnVector lacking(ColumnVector candidates) {
+        /** Those of the candidates that are neither null nor among its values, or null if there are none. */
+        @Nullable
+        ColumnVector lacking(List<ColumnVector> some) {
+            if (some.isEmpty()) {
+                return null;
+            }
+            ColumnVector candidates = ColumnVector.concat(some);
             ValueOrder order = ValueOrder.of(column.type());
             DecodedColumn sought = DecodedColumn.forOneUse(candidates, order);
             var sieve = new HashSieve(sought.hashes());
@@ -113,7 +113,7 @@ sealed interface SliceValues {
             if (!alike.isEmpty()) {
                 sought.retain(ValueSet.ofVectors(order, alike).complement(), selection);
             }
-            return candidates.take(selection.rows());
+            return selection.isEmpty() ? null : candidates.take(selection.rows());
         }
 
         private List<ColumnVector> select(Function<Chunk, Selection> rows) {

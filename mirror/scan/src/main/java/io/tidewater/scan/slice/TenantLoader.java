@@ -126,6 +126,7 @@ final class TenantLoader implements Tenants {
     }
 
     private void read(Member member, KeptSlice place, @Nullable Slice above, Reading reading) {
+        place.noteWanted();
         if (lacks(member, place)) {
             place.allowAnySize();
             Slice slice = place.read(tables, member.searched.usedAmong(member.index), above, () -> 0, reading);

@@ -71,10 +71,15 @@ final class UnservedSearches {
                                 parent.column(join.otherColumnId()).type())) {
                     var descent = new Descent(column, above, join.otherColumnId());
                     if (!descent.ancestors().isEmpty() && descent.top().namesManyValues()) {
-                        descents[i] = descent;
+                        SearchedColumn own = column.ownTenantsLike(descent.top());
+                        descents[i] = own == null ? descent : Descent.from(own);
                         child.table.noteInUse();
-                        column.noteUsed(child.needed);
-                        column.noteSearchUnder(descent::ancestors);
+                        if (own == null) {
+                            column.noteUsed(child.needed);
+                            column.noteSearchUnder(descent::ancestors);
+                        } else {
+                            child.noteSearch(own);
+                        }
                         return true;
                     }
                 }
