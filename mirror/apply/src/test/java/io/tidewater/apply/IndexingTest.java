@@ -1,5 +1,7 @@
 package io.tidewater.apply;
 
+import java.util.stream.Stream;
+
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -258,32 +260,7 @@ class IndexingTest {
     private RowDigest throughIndex(TestMirror mirror) {
         TableState table = mirror.state().table(1);
         TableIndex index = indexes(mirror).getFirst();
-        DeleteVectors vectors = new DeleteVectors(mirror.clock, mirror.objects, 1 << 20);
-        RowDigest digest = RowDigest.EMPTY;
-        for (IndexRun run : index.runs().values()) {
-            for (DataFile part : run.parts()) {
-                byte[] object = mirror.objects.get(part.object()).orElseThrow();
-                for (DataFile page :
-                        IndexPages.pages(part, IndexPages.directoryOf(part).read(mirror.clock, mirror.objects))) {
-                    RowBlock entries = IndexPages.read(
-                            page, object, page.offset(), IndexPages.entryColumns(orders.table.columns()));
-                    int[] live = IntStream.range(0, entries.size())
-                            .filter(i -> {
-                                TargetFile file = table.files()
-                                        .get(run.fileIds().get((int) ((LongVector) entries.column(3)).get(i)));
-                                return file != null
-                                        && !vectors.mask(file.deletes())
-                                                .bitmap()
-                                                .contains((int) ((LongVector) entries.column(4)).get(i));
-                            })
-                            .toArray();
-                    digest = digest.plus(
-                            RowDigest.of(new RowBlock(entries.columns().subList(0, 3)).take(live)));
-                }
-            }
-        }
-        return mirror.read(orders.table, index.uncovered(table)).stream()
-                .map(RowDigest::of)
-                .reduce(digest, RowDigest::plus);
+        return Stream.concat(mirror.liveEntries(table, index).stream(), mirror.read(orders.table, index.uncovered(table)).stream()).map(RowDigest::of)
+                .reduce(RowDigest.EMPTY, RowDigest::plus);
     }
 }

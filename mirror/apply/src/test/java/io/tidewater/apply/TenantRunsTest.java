@@ -319,6 +319,27 @@ class TenantRunsTest {
     }
 
     @Test
+    void aLargeTablesIndexGetsAllNarrowColumnsOnceQueriesDiffer() {
+        loadLargeTable();
+        ask(Family.byTenant(PROJECTS));
+        assertThat(index(PROJECTS).definition().heldColumnIds()).containsExactly(ID, OWNER, MADE_AT);
+        ask(IndexRequest.want(PROJECTS, OWNER, List.of(BODY)));
+        assertThat(index(PROJECTS).definition().heldColumnIds()).containsExactly(ID, OWNER, MADE_AT, BODY, SEEN_AT);
+    }
+
+    @Test
+    void aNewCommitterWaitsADayBeforeItReordersALargeTablesIndex() {
+        loadLargeTable();
+        ask(Family.byTenant(PROJECTS).orderedBy(MADE_AT));
+        mirror.restart();
+        ask(Family.byTenant(PROJECTS).orderedBy(SEEN_AT));
+        assertThat(index(PROJECTS).definition().orderColumnId()).hasValue(MADE_AT);
+        mirror.clock.sleep(Duration.ofDays(1));
+        ask(Family.byTenant(PROJECTS).orderedBy(SEEN_AT));
+        assertThat(index(PROJECTS).definition().orderColumnId()).hasValue(SEEN_AT);
+    }
+
+    @Test
     void newFilesGetRunsWhileAnotherIndexAwaitsItsFirstBuild() {
         load();
         ask(Family.byTenant(PROJECTS));
@@ -329,7 +350,15 @@ class TenantRunsTest {
         assertThat(index(PROJECTS).uncovered(mirror.state().table(PROJECTS))).isEmpty();
     }
 
-    private void alter(int tableId, Function<Column, Stream<Column>> change) {
+    /** A table is large from 6,400 rows, and a column needs 512 values. */
+private void loadLargeTable() {
+        mirror.restart(new Limits(2, 1 << 19, 2400, 200_000, 10_000, 4, 64 << 20, 100, 16, 512));
+        mirror.batches.define(family.tables());
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, 10_000), project -> project % 600);
+        mirror.round();
+}
+
+private void alter(int tableId, Function<Column, Stream<Column>> change) {
         TableSchema old = family.table(tableId);
         mirror.batches.define(List.of(new TableSchema(
                 tableId,
@@ -369,13 +398,6 @@ class TenantRunsTest {
     }
 
     private List<RowBlock> pages(int tableId, Function<IndexRun, List<DataFile>> parts, List<Column> columns) {
-        return index(tableId).runs().values().stream()
-                .flatMap(run -> parts.apply(run).stream())
-                .flatMap(part ->
-                        IndexPages.pages(part, IndexPages.directoryOf(part).read(mirror.clock, mirror.objects))
-                                .stream())
-                .map(page ->
-                        IndexPages.read(page, mirror.objects.get(page.object()).orElseThrow(), page.offset(), columns))
-                .toList();
-    }
+        return mirror.pages(index(tableId), parts, columns);
+}
 }

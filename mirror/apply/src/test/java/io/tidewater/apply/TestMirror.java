@@ -1,5 +1,17 @@
 package io.tidewater.apply;
 
+import io.tidewater.table.parquet.DataFile;
+import java.util.function.Function;
+import java.util.HashMap;
+import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.state.IndexRun;
+import java.util.stream.IntStream;
+import io.tidewater.table.vector.LongVector;
+import java.util.Map;
+import io.tidewater.table.vector.Mask;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
+
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Limits;
@@ -115,7 +127,7 @@ final class TestMirror {
         }
     }
 
-    boolean hasIndexJobs() {
+    private boolean hasIndexJobs() {
         String epoch = "jobs/%010d/".formatted(state().epoch().value());
         return objects.list(epoch, "", 1000).stream()
                 .anyMatch(object -> object.key().endsWith("-index4"));
@@ -127,6 +139,38 @@ final class TestMirror {
         return worker.step(duty).isZero()
                 || (EnumSet.range(Duty.BUILD_INDEXES, Duty.MERGE_INDEXES).contains(duty)
                         && !state().version().equals(before));
+    }
+
+    List<RowBlock> pages(TableIndex index, Function<IndexRun, List<DataFile>> parts, List<Column> columns) {
+        return pages(index.runs().values().stream().map(parts).flatMap(List::stream).toList(), columns);
+    }
+
+    List<RowBlock> pages(List<DataFile> parts, List<Column> columns) {
+        return parts.stream()
+                .flatMap(part -> IndexPages.pages(part, IndexPages.directoryOf(part).read(clock, objects)).stream())
+                .map(page -> ParquetReader.open(page, ByteSource.of(clock, objects, page)).readAll(columns))
+                .toList();
+    }
+
+    /** The rows that an index with all of the table's columns has live entries for. */
+    List<RowBlock> liveEntries(TableState table, TableIndex index) {
+        Map<Long, Mask> masks = new HashMap<>();
+        DeleteVectors vectors = new DeleteVectors(clock, objects, 1 << 20);
+        table.files().forEach((id, file) -> masks.put(id, vectors.mask(file.deletes())));
+        int width = table.schema().columns().size();
+        List<RowBlock> rows = new ArrayList<>();
+        for (IndexRun run : index.runs().values()) {
+            for (RowBlock entries : pages(run.parts(), IndexPages.entryColumns(table.schema().columns()))) {
+                int[] live = IntStream.range(0, entries.size())
+                        .filter(i -> {
+                            Mask mask = masks.get(run.fileIds().get((int) ((LongVector) entries.column(width)).get(i)));
+                            return mask != null && !mask.hides((int) ((LongVector) entries.column(width + 1)).get(i));
+                        })
+                        .toArray();
+                rows.add(new RowBlock(entries.columns().subList(0, width)).take(live));
+            }
+        }
+        return rows;
     }
 
     /** The live rows of the target table. */

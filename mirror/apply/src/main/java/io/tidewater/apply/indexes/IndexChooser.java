@@ -52,6 +52,7 @@ public final class IndexChooser {
     private final Committer committer;
     private final IndexBudget budget;
     private final IndexDesigner designer;
+private final long startMillis;
 
     /** Until when, by the log's clock. A new committer forgets both. */
     private final Map<Subject, Long> ordersKept = new HashMap<>();
@@ -69,6 +70,7 @@ public final class IndexChooser {
         this.committer = committer;
         budget = new IndexBudget(budgetFactor);
         designer = new IndexDesigner(bench, budget);
+startMillis = committer.clockMillis();
     }
 
     public void step() {
@@ -98,8 +100,8 @@ public final class IndexChooser {
             } catch (CorruptDataException e) {
                 LOG.warn("Ignoring {}: {}", keys.get(i), e.getMessage());
             }
-            bench.delete(List.of(keys.get(i)));
-        }
+            }
+bench.delete(keys);
     }
 
     private void takeUp(IndexRequest request) {
@@ -112,7 +114,7 @@ public final class IndexChooser {
         long clock = committer.clockMillis();
         switch (request.kind()) {
             case WANT -> {
-                designer.design(state, request, Origin.QUERIES, !ordersKept.containsKey(subject))
+                designer.design(state, request, Origin.QUERIES, mayReorder(table, subject))
                         .ifPresent(index -> define(table, index));
                 if (request.orderColumnId().isPresent()) {
                     ordersKept.putIfAbsent(subject, clock + ORDER_KEPT.toMillis());
@@ -133,6 +135,13 @@ public final class IndexChooser {
                                 .map(run -> new Change.IndexRunRemoved(
                                         table.id(), placed.index().id(), run.id())));
         }
+    }
+
+    /** A node that has just started may ask for any order, and a new committer does not know when the last one changed it. */
+    private boolean mayReorder(TableState table, Subject subject) {
+        boolean isDear = PlacedIndex.all(table)
+                .anyMatch(placed -> placed.definition().columnId() == subject.columnId && designer.isLarge(placed.coveredRows()));
+        return !ordersKept.containsKey(subject) && (!isDear || committer.clockMillis() - startMillis >= ORDER_KEPT.toMillis());
     }
 
     private void dropOutgrown() {

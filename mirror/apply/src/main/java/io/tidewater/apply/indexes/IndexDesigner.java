@@ -73,7 +73,7 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
         former.ifPresent(index -> needed.addAll(index.heldColumnIds()));
         order.ifPresent(needed::add);
         List<List<Integer>> choices = new ArrayList<>();
-        boolean generous = table.liveRows() <= GENEROUS_SLICES * bench.limits().sliceRows()
+        boolean generous = !isLarge(table.liveRows())
                 || former.filter(index -> !index.heldColumnIds().containsAll(asked))
                         .isPresent()
                 || 2 * asked.size() > schema.columns().size();
@@ -106,8 +106,12 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
                         0));
     }
 
-    /** The result has no id yet. */
-    static IndexDefinition commanded(TableSchema table, IndexRequest request) {
+    boolean isLarge(long rows) {
+return rows > GENEROUS_SLICES * bench.limits().sliceRows();
+}
+
+/** The result has no id yet. */
+static IndexDefinition commanded(TableSchema table, IndexRequest request) {
         OptionalInt order = request.orderColumnId().stream()
                 .filter(times(table, request)::contains)
                 .findFirst();

@@ -80,10 +80,19 @@ final class Renumbering implements PartMerger.Adoption {
     private int[] live(long[] old, long[] rows) {
         int[] live = new int[old.length];
         int count = 0;
-        for (int at = 0; at < old.length; at++) {
-            Mask mask = deleted[(int) old[at]];
-            if (mask != null && !mask.hides((int) rows[at])) {
-                live[count++] = at;
+        // A parent's children are neighbours in their file, and are asked about together.
+        for (int from = 0, to = 1; from < old.length; from = to++) {
+            while (to < old.length && old[to] == old[from] && rows[to] == rows[to - 1] + 1) {
+                to++;
+            }
+            Mask mask = deleted[(int) old[from]];
+            if (mask != null) {
+                boolean allLive = to - from > 1 && !mask.bitmap().intersects(rows[from], rows[to - 1] + 1);
+                for (int at = from; at < to; at++) {
+                    if (allLive || !mask.hides((int) rows[at])) {
+                        live[count++] = at;
+                    }
+                }
             }
         }
         return count == live.length ? live : Arrays.copyOf(live, count);

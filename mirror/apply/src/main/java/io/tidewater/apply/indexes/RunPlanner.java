@@ -172,7 +172,7 @@ final class RunPlanner {
 
     private Stream<Job> doublings(List<Sized> runs) {
         int most = limits.mergedAtOnce();
-        boolean awaitsMore = !isFew(bytes(uncovered)) && runs.size() < most;
+        boolean awaitsMore = runs.size() < most && isCatchingUp(runs);
         int ripe = 0;
         long smaller = 0;
         for (int i = 0;
@@ -187,6 +187,14 @@ final class RunPlanner {
                         .filter(some -> !some.isEmpty())
                         .map(some -> job(List.of(), some, Urgency.MERGE)),
                 renewals(runs.subList(ripe, runs.size())));
+    }
+
+    /** Whether more runs are about to come: much is uncovered, or many runs have come and jobs for older files have yet to end. */
+    private boolean isCatchingUp(List<Sized> runs) {
+        return !isFew(bytes(uncovered))
+                || (runs.size() > LARGE_FAN_IN
+                        && !uncovered.isEmpty()
+                        && runs.stream().anyMatch(it -> it.run.id() > uncovered.getFirst().id()));
     }
 
     /** One at a time, since the store holds its input twice. Runs stop growing after two, since writing one again would take hours. */

@@ -48,6 +48,7 @@ public final class Ledger implements ObjectStore {
     private MirrorState state = MirrorState.EMPTY;
     private long digest;
     private long expiredPages;
+private long indexJobs;
 
     public Ledger(
             Source source,
@@ -77,7 +78,12 @@ public final class Ledger implements ObjectStore {
         return store.keys();
     }
 
-    public long expiredPages() {
+    /** How many jobs for indexes have been posted. */
+public long indexJobs() {
+return indexJobs;
+}
+
+public long expiredPages() {
         return expiredPages;
     }
 
@@ -119,6 +125,7 @@ public final class Ledger implements ObjectStore {
         CreateResult result = store.create(key, bytes);
         if (result instanceof CreateResult.Created) {
             note(key, Arrays.hashCode(bytes));
+indexJobs += key.endsWith("-index4") ? 1 : 0;
             check(() -> {
                 if (slot(key, "metalog/") == batches.size()) {
                     checkBatch(MetalogEntry.decode(Entry.decode(key, bytes).payload()));
