@@ -201,7 +201,9 @@ class SpreadBuildsTest {
         IndexRun large = index().runs().firstEntry().getValue();
         long lastFile = tasks().files().lastKey();
         long jobs = standby.jobsDone();
-        // Files are compacted once they are old beside the newest commit.
+        // With smaller files, any compaction is posted.
+mirror.restart(new Limits(2, 1 << 20, 1_000_000, 20_000, 10_000, 4, 64 << 20, 100, 16, 512));
+// Files are compacted once they are old beside the newest commit.
 mirror.clock.sleep(Duration.ofHours(1));
 write(PROJECTS, Operation.INSERT, IntStream.of(PROJECT_COUNT), _ -> 0);
         mirror.worker.step(Duty.COMPACT_TABLES);

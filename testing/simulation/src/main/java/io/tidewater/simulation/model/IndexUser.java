@@ -57,11 +57,11 @@ public final class IndexUser {
                                                 .columnId())))
                 .toList();
         Ancestor step = pick(steps, random);
-        Column next =
-                state.table(step.tableId()).schema().column(step.nextColumnId()).orElseThrow();
-        return random.nextInt(4) > 0
+        // An index outlasts its column for a moment.
+Optional<Column> next = state.table(step.tableId()).schema().column(step.nextColumnId());
+        return random.nextInt(4) > 0 || next.isEmpty()
                 ? List.of(step)
-                : Stream.concat(Stream.of(step), way(state, next, random).stream())
+                : Stream.concat(Stream.of(step), way(state, next.get(), random).stream())
                         .toList();
     }
 
