@@ -1,7 +1,5 @@
 package io.tidewater.apply;
 
-import java.util.stream.Stream;
-
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,28 +9,23 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.access.Grants;
-import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.metalog.SchemaChange;
-import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
-import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
-import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.Slow;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the committer does with indexes. That they change no answer is tested with the scans and in the simulation. */
@@ -260,7 +253,10 @@ class IndexingTest {
     private RowDigest throughIndex(TestMirror mirror) {
         TableState table = mirror.state().table(1);
         TableIndex index = indexes(mirror).getFirst();
-        return Stream.concat(mirror.liveEntries(table, index).stream(), mirror.read(orders.table, index.uncovered(table)).stream()).map(RowDigest::of)
+        return Stream.concat(
+                        mirror.liveEntries(table, index).stream(),
+                        mirror.read(orders.table, index.uncovered(table)).stream())
+                .map(RowDigest::of)
                 .reduce(RowDigest.EMPTY, RowDigest::plus);
     }
 }

@@ -1,42 +1,41 @@
 package io.tidewater.apply;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import io.tidewater.table.schema.ColumnType;
-import java.time.Duration;
-import java.util.EnumSet;
-import io.tidewater.testkit.FaultyStore;
-import io.tidewater.table.index.IndexRequest;
-import io.tidewater.table.index.IndexRequests;
-import io.tidewater.table.state.IndexRun;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import io.tidewater.table.state.Labels;
-import io.tidewater.apply.work.Limits;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import io.tidewater.testkit.Measured;
-import io.tidewater.table.row.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.tidewater.table.state.TableIndex;
-import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.state.TableState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static io.tidewater.apply.Family.BODY;
 import static io.tidewater.apply.Family.ID;
 import static io.tidewater.apply.Family.OWNER;
 import static io.tidewater.apply.Family.PROJECTS;
 import static io.tidewater.apply.Family.TASKS;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.apply.work.Limits;
+import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.index.IndexRequests;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Labels;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
+import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
+import io.tidewater.testkit.Measured;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A committer that only posts the jobs of an index, and standbys that do them. */
 class SpreadBuildsTest {
@@ -58,8 +57,16 @@ class SpreadBuildsTest {
 
         Standby(String name) {
             ApplyOptions others = mirror.options;
-            worker = new ApplyWorker(mirror.clock, store, new ApplyOptions(
-                    name, others.mirror(), others.interval(), others.changesRetention(), others.tablesRetention(), LIMITS));
+            worker = new ApplyWorker(
+                    mirror.clock,
+                    store,
+                    new ApplyOptions(
+                            name,
+                            others.mirror(),
+                            others.interval(),
+                            others.changesRetention(),
+                            others.tablesRetention(),
+                            LIMITS));
         }
 
         void step() {
@@ -94,7 +101,8 @@ class SpreadBuildsTest {
         var other = new Standby("other");
         runUntil(this::isBuilt, one, other);
 
-        assertThat(published.iterator().next().fileIds().getLast()).isGreaterThan(tasks().files().lastKey() - FILES / 4);
+        assertThat(published.iterator().next().fileIds().getLast())
+                .isGreaterThan(tasks().files().lastKey() - FILES / 4);
         assertThat(entriesWritten()).isEqualTo(2L * TASK_COUNT);
         assertThat(List.of(one.jobsDone(), other.jobsDone())).allMatch(jobs -> jobs >= 4);
         assertThat(one.jobsDone() + other.jobsDone()).isGreaterThan(published.size() + 1);
@@ -150,7 +158,11 @@ class SpreadBuildsTest {
     void aMergeCopiesALargeTenantsPagesAndRewritesTheOthers() {
         var standby = new Standby("standby");
         runUntil(() -> index().uncovered(tasks()).isEmpty(), standby);
-        write(TASKS, Operation.DELETE, IntStream.range(0, TASK_COUNT).filter(task -> task % 11 == 0), task -> task % PROJECT_COUNT);
+        write(
+                TASKS,
+                Operation.DELETE,
+                IntStream.range(0, TASK_COUNT).filter(task -> task % 11 == 0),
+                task -> task % PROJECT_COUNT);
         runUntil(this::isBuilt, standby);
 
         assertThat(labelsByTask().entrySet())
@@ -164,12 +176,18 @@ class SpreadBuildsTest {
         var standby = new Standby("standby");
         runUntil(() -> index().uncovered(tasks()).isEmpty(), standby);
         TableSchema old = family.table(TASKS);
-        mirror.batches.define(List.of(new TableSchema(TASKS, 2, old.namespace(), old.name(),
-                old.columns().stream().filter(column -> column.id() != BODY).toList(), old.keyColumnIds())));
+        mirror.batches.define(List.of(new TableSchema(
+                TASKS,
+                2,
+                old.namespace(),
+                old.name(),
+                old.columns().stream().filter(column -> column.id() != BODY).toList(),
+                old.keyColumnIds())));
         mirror.round();
         runUntil(this::isBuilt, standby);
 
-        assertThat(mirror.pages(index(), IndexRun::parts, List.of(old.column(BODY).orElseThrow())))
+        assertThat(mirror.pages(
+                        index(), IndexRun::parts, List.of(old.column(BODY).orElseThrow())))
                 .isNotEmpty()
                 .allMatch(page -> page.column(0).nullCount() == page.size());
     }
@@ -195,17 +213,21 @@ class SpreadBuildsTest {
         var standby = new Standby("standby");
         for (int part = 0; part < LIMITS.fanIn(); part++) {
             int rest = part;
-            write(TASKS, Operation.UPDATE, IntStream.range(0, TASK_COUNT).filter(task -> task % 40 == rest), task -> task % PROJECT_COUNT);
+            write(
+                    TASKS,
+                    Operation.UPDATE,
+                    IntStream.range(0, TASK_COUNT).filter(task -> task % 40 == rest),
+                    task -> task % PROJECT_COUNT);
         }
         runUntil(this::isBuilt, standby);
         IndexRun large = index().runs().firstEntry().getValue();
         long lastFile = tasks().files().lastKey();
         long jobs = standby.jobsDone();
         // With smaller files, any compaction is posted.
-mirror.restart(new Limits(2, 1 << 20, 1_000_000, 20_000, 10_000, 4, 64 << 20, 100, 16, 512));
-// Files are compacted once they are old beside the newest commit.
-mirror.clock.sleep(Duration.ofHours(1));
-write(PROJECTS, Operation.INSERT, IntStream.of(PROJECT_COUNT), _ -> 0);
+        mirror.restart(new Limits(2, 1 << 20, 1_000_000, 20_000, 10_000, 4, 64 << 20, 100, 16, 512));
+        // Files are compacted once they are old beside the newest commit.
+        mirror.clock.sleep(Duration.ofHours(1));
+        write(PROJECTS, Operation.INSERT, IntStream.of(PROJECT_COUNT), _ -> 0);
         mirror.worker.step(Duty.COMPACT_TABLES);
         standby.step();
         mirror.worker.step(Duty.COMPACT_TABLES);
@@ -223,7 +245,11 @@ write(PROJECTS, Operation.INSERT, IntStream.of(PROJECT_COUNT), _ -> 0);
     }
 
     private void insertTasks(int file) {
-        write(TASKS, Operation.INSERT, IntStream.range(file * FILE_ROWS, (file + 1) * FILE_ROWS), task -> task % PROJECT_COUNT);
+        write(
+                TASKS,
+                Operation.INSERT,
+                IntStream.range(file * FILE_ROWS, (file + 1) * FILE_ROWS),
+                task -> task % PROJECT_COUNT);
     }
 
     private void write(int table, Operation operation, IntStream ids, IntUnaryOperator owner) {
@@ -262,20 +288,30 @@ write(PROJECTS, Operation.INSERT, IntStream.of(PROJECT_COUNT), _ -> 0);
     }
 
     private Map<Long, Long> labelsByTask() {
-        return mirror.pages(index(), IndexRun::parts, List.of(family.table(TASKS).column(ID).orElseThrow(), Labels.LABEL)).stream()
+        return mirror
+                .pages(
+                        index(),
+                        IndexRun::parts,
+                        List.of(family.table(TASKS).column(ID).orElseThrow(), Labels.LABEL))
+                .stream()
                 .flatMap(page -> IntStream.range(0, page.size())
-                        .mapToObj(row -> Map.entry(Labels.codes(page.column(0))[row], Labels.codes(page.column(1))[row])))
+                        .mapToObj(
+                                row -> Map.entry(Labels.codes(page.column(0))[row], Labels.codes(page.column(1))[row])))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private void assertEachTaskLiesUnderItsTenant(IntStream tasks) {
-        assertThat(labelsByTask())
-                .isEqualTo(tasks.boxed().collect(Collectors.toMap(task -> (long) task, task -> (long) tenantOf(task % PROJECT_COUNT))));
+        assertThat(labelsByTask()).isEqualTo(tasks.boxed().collect(Collectors.toMap(task -> (long) task, task ->
+                (long) tenantOf(task % PROJECT_COUNT))));
     }
 
     private void assertNoObjectIsLeftOver() {
         IntStream.range(0, 30).forEach(_ -> mirror.round());
         assertThat(mirror.objects.keys()).noneMatch(key -> key.startsWith("jobs/"));
-        assertThat(mirror.state().unusedAmong(mirror.objects.keys().stream().filter(key -> key.startsWith("tables/")).toList())).isEmpty();
+        assertThat(mirror.state()
+                        .unusedAmong(mirror.objects.keys().stream()
+                                .filter(key -> key.startsWith("tables/"))
+                                .toList()))
+                .isEmpty();
     }
 }

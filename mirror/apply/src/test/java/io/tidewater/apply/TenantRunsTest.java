@@ -15,7 +15,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
-import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.metalog.SchemaChange;
@@ -351,14 +350,14 @@ class TenantRunsTest {
     }
 
     /** A table is large from 6,400 rows, and a column needs 512 values. */
-private void loadLargeTable() {
+    private void loadLargeTable() {
         mirror.restart(new Limits(2, 1 << 19, 2400, 200_000, 10_000, 4, 64 << 20, 100, 16, 512));
         mirror.batches.define(family.tables());
         write(PROJECTS, Operation.INSERT, IntStream.range(0, 10_000), project -> project % 600);
         mirror.round();
-}
+    }
 
-private void alter(int tableId, Function<Column, Stream<Column>> change) {
+    private void alter(int tableId, Function<Column, Stream<Column>> change) {
         TableSchema old = family.table(tableId);
         mirror.batches.define(List.of(new TableSchema(
                 tableId,
@@ -399,5 +398,5 @@ private void alter(int tableId, Function<Column, Stream<Column>> change) {
 
     private List<RowBlock> pages(int tableId, Function<IndexRun, List<DataFile>> parts, List<Column> columns) {
         return mirror.pages(index(tableId), parts, columns);
-}
+    }
 }

@@ -1,31 +1,26 @@
 package io.tidewater.apply;
 
-import io.tidewater.table.parquet.DataFile;
-import java.util.function.Function;
-import java.util.HashMap;
-import io.tidewater.table.index.IndexPages;
-import io.tidewater.table.state.IndexRun;
-import java.util.stream.IntStream;
-import io.tidewater.table.vector.LongVector;
-import java.util.Map;
-import io.tidewater.table.vector.Mask;
-import io.tidewater.table.state.TableIndex;
-import io.tidewater.table.state.TableState;
-
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.log.LogSlot;
+import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.Measured;
@@ -35,8 +30,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** One apply node over a store in memory, stepped on the calling thread. */
 final class TestMirror {
@@ -142,13 +141,16 @@ final class TestMirror {
     }
 
     List<RowBlock> pages(TableIndex index, Function<IndexRun, List<DataFile>> parts, List<Column> columns) {
-        return pages(index.runs().values().stream().map(parts).flatMap(List::stream).toList(), columns);
+        return pages(
+                index.runs().values().stream().map(parts).flatMap(List::stream).toList(), columns);
     }
 
     List<RowBlock> pages(List<DataFile> parts, List<Column> columns) {
         return parts.stream()
-                .flatMap(part -> IndexPages.pages(part, IndexPages.directoryOf(part).read(clock, objects)).stream())
-                .map(page -> ParquetReader.open(page, ByteSource.of(clock, objects, page)).readAll(columns))
+                .flatMap(part ->
+                        IndexPages.pages(part, IndexPages.directoryOf(part).read(clock, objects)).stream())
+                .map(page -> ParquetReader.open(page, ByteSource.of(clock, objects, page))
+                        .readAll(columns))
                 .toList();
     }
 
@@ -160,7 +162,8 @@ final class TestMirror {
         int width = table.schema().columns().size();
         List<RowBlock> rows = new ArrayList<>();
         for (IndexRun run : index.runs().values()) {
-            for (RowBlock entries : pages(run.parts(), IndexPages.entryColumns(table.schema().columns()))) {
+            for (RowBlock entries :
+                    pages(run.parts(), IndexPages.entryColumns(table.schema().columns()))) {
                 int[] live = IntStream.range(0, entries.size())
                         .filter(i -> {
                             Mask mask = masks.get(run.fileIds().get((int) ((LongVector) entries.column(width)).get(i)));

@@ -54,7 +54,10 @@ class ReleasedIndexTest {
         var limits = new Limits(1, 100_000, 1_000_000, 100_000, 10_000, 8, 1 << 20, 100, 8, 512);
         var apply = new ApplyWorker(
                 clock, store, new ApplyOptions("apply", MIRROR, Duration.ofSeconds(10), DAY, DAY, limits));
-        List.of(Duty.LEAD, Duty.CHOOSE_INDEXES, Duty.MERGE_INDEXES).forEach(apply::step);
+        for (int step = 0; step < 20; step++) {
+            List.of(Duty.LEAD, Duty.CHOOSE_INDEXES, Duty.BUILD_LARGE_INDEXES, Duty.RUN_INDEX_JOBS)
+                    .forEach(apply::step);
+        }
 
         assertThat(searchedIndex().runs()).hasSize(1);
         assertThat(apply.state().table(1).indexes().values())

@@ -17,7 +17,8 @@ public final class Campaign {
             long answers,
             long indexedScans,
             long childrenFound,
-            long expiredPages, long indexJobs,
+            long expiredPages,
+            long indexJobs,
             List<AssertionError> failures) {}
 
     private Campaign() {}
@@ -31,7 +32,12 @@ public final class Campaign {
                 .forEach(failure -> System.out.println(Throwables.getStackTraceAsString(failure)));
         System.out.printf(
                 "%d seeds, %d failed; %d versions, %d epochs, %d jobs for indexes and %d reads checked.%n",
-                count, result.failures().size(), result.versions(), result.epochs(), result.indexJobs(), result.answers());
+                count,
+                result.failures().size(),
+                result.versions(),
+                result.epochs(),
+                result.indexJobs(),
+                result.answers());
         System.exit(result.failures().isEmpty() ? 0 : 1);
     }
 
@@ -56,6 +62,7 @@ public final class Campaign {
                 outcomes.stream().mapToLong(Simulation.Outcome::indexedScans).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::childrenFound).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::expiredPages).sum(),
-                outcomes.stream().mapToLong(Simulation.Outcome::indexJobs).sum(), List.copyOf(failures));
+                outcomes.stream().mapToLong(Simulation.Outcome::indexJobs).sum(),
+                List.copyOf(failures));
     }
 }

@@ -52,7 +52,8 @@ public final class Simulation {
             long answers,
             long indexedScans,
             long childrenFound,
-            long expiredPages, long indexJobs) {}
+            long expiredPages,
+            long indexJobs) {}
 
     private final RandomGenerator random;
     private final RunPlan plan;
@@ -96,7 +97,8 @@ public final class Simulation {
                 simulation.analysts.answers(),
                 simulation.analysts.indexedScans(),
                 simulation.analysts.childrenFound(),
-                simulation.ledger.expiredPages(), simulation.ledger.indexJobs());
+                simulation.ledger.expiredPages(),
+                simulation.ledger.indexJobs());
     }
 
     private void play() {

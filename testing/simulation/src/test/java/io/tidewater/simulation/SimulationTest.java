@@ -23,7 +23,7 @@ class SimulationTest {
         assertThat(result.indexedScans()).isGreaterThan(SEEDS);
         assertThat(result.childrenFound()).isGreaterThan(SEEDS);
         assertThat(result.expiredPages()).isGreaterThan(SEEDS);
-assertThat(result.indexJobs()).isGreaterThan(SEEDS / 10);
+        assertThat(result.indexJobs()).isGreaterThan(SEEDS / 10);
     }
 
     @ParameterizedTest

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 
 /** The columns of a run's entries or of its links, and their order. */
 final class EntryLayout {
-    static final EntryLayout LINKS = new EntryLayout(Labels.LINK_COLUMNS, List.of(Labels.LINK.id(), Labels.LABEL.id()), Labels.LINK.id());
+    static final EntryLayout LINKS =
+            new EntryLayout(Labels.LINK_COLUMNS, List.of(Labels.LINK.id(), Labels.LABEL.id()), Labels.LINK.id());
 
     private static final int MOST_BOUNDED_TIMES = 3;
 
@@ -33,11 +34,11 @@ final class EntryLayout {
     private final List<Integer> sortIds;
     private final List<Integer> columnIds;
     private final int sortPlace;
-private final int firstKeyId;
+    private final int firstKeyId;
     private final KeyEncoding order;
 
     private EntryLayout(List<Column> columns, List<Integer> sortIds, int firstKeyId) {
-this.firstKeyId = firstKeyId;
+        this.firstKeyId = firstKeyId;
         this.columns = columns;
         this.sortIds = sortIds;
         columnIds = columns.stream().map(Column::id).toList();
@@ -52,7 +53,9 @@ this.firstKeyId = firstKeyId;
                                 Stream.of(Labels.LABEL).filter(_ -> index.isChild()))
                         .toList(),
                 IntStream.concat(IntStream.of(index.sortColumn(table).id()), index.orderColumnId().stream())
-                        .boxed().toList(), table.keyColumnIds().getFirst());
+                        .boxed()
+                        .toList(),
+                table.keyColumnIds().getFirst());
     }
 
     static boolean isTime(Column column) {
@@ -80,7 +83,8 @@ this.firstKeyId = firstKeyId;
     /** The columns by whose bounds a reader can skip pages. */
     List<Column> bounded() {
         return Stream.concat(
-                        Stream.concat(sortIds.stream(), Stream.of(firstKeyId).filter(columnIds::contains)).map(id -> columns.get(placeOf(id))),
+                        Stream.concat(sortIds.stream(), Stream.of(firstKeyId).filter(columnIds::contains))
+                                .map(id -> columns.get(placeOf(id))),
                         columns.stream().filter(EntryLayout::isTime).limit(MOST_BOUNDED_TIMES))
                 .distinct()
                 .toList();

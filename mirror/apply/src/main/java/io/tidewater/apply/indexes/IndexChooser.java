@@ -52,7 +52,7 @@ public final class IndexChooser {
     private final Committer committer;
     private final IndexBudget budget;
     private final IndexDesigner designer;
-private final long startMillis;
+    private final long startMillis;
 
     /** Until when, by the log's clock. A new committer forgets both. */
     private final Map<Subject, Long> ordersKept = new HashMap<>();
@@ -70,7 +70,7 @@ private final long startMillis;
         this.committer = committer;
         budget = new IndexBudget(budgetFactor);
         designer = new IndexDesigner(bench, budget);
-startMillis = committer.clockMillis();
+        startMillis = committer.clockMillis();
     }
 
     public void step() {
@@ -100,8 +100,8 @@ startMillis = committer.clockMillis();
             } catch (CorruptDataException e) {
                 LOG.warn("Ignoring {}: {}", keys.get(i), e.getMessage());
             }
-            }
-bench.delete(keys);
+        }
+        bench.delete(keys);
     }
 
     private void takeUp(IndexRequest request) {
@@ -140,8 +140,10 @@ bench.delete(keys);
     /** A node that has just started may ask for any order, and a new committer does not know when the last one changed it. */
     private boolean mayReorder(TableState table, Subject subject) {
         boolean isDear = PlacedIndex.all(table)
-                .anyMatch(placed -> placed.definition().columnId() == subject.columnId && designer.isLarge(placed.coveredRows()));
-        return !ordersKept.containsKey(subject) && (!isDear || committer.clockMillis() - startMillis >= ORDER_KEPT.toMillis());
+                .anyMatch(placed ->
+                        placed.definition().columnId() == subject.columnId && designer.isLarge(placed.coveredRows()));
+        return !ordersKept.containsKey(subject)
+                && (!isDear || committer.clockMillis() - startMillis >= ORDER_KEPT.toMillis());
     }
 
     private void dropOutgrown() {

@@ -107,11 +107,11 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
     }
 
     boolean isLarge(long rows) {
-return rows > GENEROUS_SLICES * bench.limits().sliceRows();
-}
+        return rows > GENEROUS_SLICES * bench.limits().sliceRows();
+    }
 
-/** The result has no id yet. */
-static IndexDefinition commanded(TableSchema table, IndexRequest request) {
+    /** The result has no id yet. */
+    static IndexDefinition commanded(TableSchema table, IndexRequest request) {
         OptionalInt order = request.orderColumnId().stream()
                 .filter(times(table, request)::contains)
                 .findFirst();

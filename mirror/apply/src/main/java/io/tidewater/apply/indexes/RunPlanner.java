@@ -194,7 +194,9 @@ final class RunPlanner {
         return !isFew(bytes(uncovered))
                 || (runs.size() > LARGE_FAN_IN
                         && !uncovered.isEmpty()
-                        && runs.stream().anyMatch(it -> it.run.id() > uncovered.getFirst().id()));
+                        && runs.stream()
+                                .anyMatch(
+                                        it -> it.run.id() > uncovered.getFirst().id()));
     }
 
     /** One at a time, since the store holds its input twice. Runs stop growing after two, since writing one again would take hours. */

@@ -48,7 +48,7 @@ public final class Ledger implements ObjectStore {
     private MirrorState state = MirrorState.EMPTY;
     private long digest;
     private long expiredPages;
-private long indexJobs;
+    private long indexJobs;
 
     public Ledger(
             Source source,
@@ -79,11 +79,11 @@ private long indexJobs;
     }
 
     /** How many jobs for indexes have been posted. */
-public long indexJobs() {
-return indexJobs;
-}
+    public long indexJobs() {
+        return indexJobs;
+    }
 
-public long expiredPages() {
+    public long expiredPages() {
         return expiredPages;
     }
 
@@ -125,7 +125,7 @@ public long expiredPages() {
         CreateResult result = store.create(key, bytes);
         if (result instanceof CreateResult.Created) {
             note(key, Arrays.hashCode(bytes));
-indexJobs += key.endsWith("-index4") ? 1 : 0;
+            indexJobs += key.endsWith("-index4") ? 1 : 0;
             check(() -> {
                 if (slot(key, "metalog/") == batches.size()) {
                     checkBatch(MetalogEntry.decode(Entry.decode(key, bytes).payload()));

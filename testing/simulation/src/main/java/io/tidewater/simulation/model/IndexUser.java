@@ -58,7 +58,7 @@ public final class IndexUser {
                 .toList();
         Ancestor step = pick(steps, random);
         // An index outlasts its column for a moment.
-Optional<Column> next = state.table(step.tableId()).schema().column(step.nextColumnId());
+        Optional<Column> next = state.table(step.tableId()).schema().column(step.nextColumnId());
         return random.nextInt(4) > 0 || next.isEmpty()
                 ? List.of(step)
                 : Stream.concat(Stream.of(step), way(state, next.get(), random).stream())
