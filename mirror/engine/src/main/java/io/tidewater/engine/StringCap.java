@@ -49,15 +49,12 @@ final class StringCap {
         }
         for (ColumnVector column : batch.columns()) {
             if (column instanceof BytesVector strings && strings.data().length > CURRENT.get().bytes) {
-                check(longest(strings));
+                check(longest(strings, batch.size()));
             }
         }
     }
 
-    private static int longest(BytesVector strings) {
-        int longest = 0;
-        if (strings.entryCount() > strings.size()) {
-            for (int row = 0; row < strings.size(); row++) {
+    private static int longest(BytesVector strings, int rows) { int longest = 0; if (strings.entryCount() > rows) { for (int row = 0; row < rows; row++) {
                 longest = Math.max(longest, strings.length(row));
             }
             return longest;

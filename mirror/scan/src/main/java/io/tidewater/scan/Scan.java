@@ -39,6 +39,14 @@ public interface Scan {
             return cursor();
         }
 
+        /**
+         * The same for a reader that has done with each batch before it asks for the next. A batch's vectors may be longer
+         * than its size, and are overwritten.
+         */
+        default Cursor transientCursor() {
+            return cursor();
+        }
+
         /** The heap that it and its cursors keep alive between batches, whatever the caches evict. */
         default long heldBytes() {
             return 0;

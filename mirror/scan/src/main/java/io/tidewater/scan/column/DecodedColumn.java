@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One column of one row group, immutable, in a few primitive arrays that any row can be read from directly. */
 public sealed interface DecodedColumn extends Weighed
-        permits LongColumn, DictionaryColumn, PlainBytesColumn, UnpackedColumn {
+        permits LongColumn, DictionaryColumn, PlainBytesColumn, UnpackedColumn, UnpackedDictionary {
     static DecodedColumn of(ColumnVector vector, ValueOrder order) {
         return switch (vector) {
             case LongVector longs -> new LongColumn(longs, order);
@@ -22,10 +22,11 @@ public sealed interface DecodedColumn extends Weighed
 
     /** For a column that is read once, or has too few rows to be worth packing. */
     static DecodedColumn forOneUse(ColumnVector vector, ValueOrder order) {
-        return vector instanceof LongVector longs && order == ValueOrder.INTEGERS
-                ? new UnpackedColumn(longs)
-                : of(vector, order);
-    }
+        return switch (vector) {
+ case LongVector longs when order == ValueOrder.INTEGERS -> new UnpackedColumn(longs);
+ case BytesVector strings when strings.codes() != null -> new UnpackedDictionary(strings);
+ default -> of(vector, order);
+ };}
 
     int size();
 
@@ -43,6 +44,12 @@ public sealed interface DecodedColumn extends Weighed
     }
 
     ColumnVector take(int[] rows);
+
+    /**
+     * The first {@code count} of some ascending rows, at least one, as the start of a vector that may be longer. It holds
+     * until the buffer or the array of rows is used again.
+     */
+    ColumnVector take(int[] rows, int count, VectorBuffer buffer);
 
     /** All rows. */
     ColumnVector vector();

@@ -40,12 +40,9 @@ final class DictionaryColumn implements DecodedColumn {
         entries.retain(set, accepted);
         if (accepted.isEmpty()) {
             selection.clear();
-        } else {
-            codes.retain(
-                    LongSet.of(
-                            ValueOrder.INTEGERS,
-                            Arrays.stream(accepted.rows()).asLongStream().toArray()),
-                    selection);
+} else {
+            RankBitmap bitmap = RankBitmap.of(accepted);
+            codes.retain(bitmap.listed() == 1 ? bitmap.within(0, entries.size()) : bitmap, selection);
         }
     }
 
@@ -55,17 +52,27 @@ final class DictionaryColumn implements DecodedColumn {
 
     @Override
     public BytesVector take(int[] rows) {
-        int[] taken = new int[rows.length];
-        for (int i = 0; i < rows.length; i++) {
+        return take(rows, rows.length, new int[rows.length]);
+    }
+
+    @Override
+    public BytesVector take(int[] rows, int count, VectorBuffer buffer) {
+        return take(rows, count, buffer.codes(count));
+    }
+
+    private BytesVector take(int[] rows, int count, int[] taken) {
+        for (int i = 0; i < count; i++) {
             taken[i] = code(rows[i]);
         }
-        return new BytesVector(data, offsets, taken, Bits.take(nulls(), rows));
+        return new BytesVector(data, offsets, taken, Bits.take(nulls(), rows, count));
     }
 
     @Override
     public BytesVector vector() {
         int[] all = new int[size()];
-        Arrays.setAll(all, this::code);
+        for (int row = 0; row < all.length; row++) {
+            all[row] = code(row);
+        }
         return new BytesVector(data, offsets, all, nulls());
     }
 

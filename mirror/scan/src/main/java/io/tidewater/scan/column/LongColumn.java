@@ -21,6 +21,8 @@ final class LongColumn implements DecodedColumn {
 
     /** Testing all 64 rows of a word beats visiting the selected ones when it has this many. */
     private static final int CROWDED_WORD = 40;
+    /** The same for each byte of a value, where {@link Lanes} test them. */
+    private static final int CROWDED_LANES = 4;
 
     /** A binary search costs about as much as testing this many rows. */
     private static final int ROWS_PER_SEARCH = 96;
@@ -133,8 +135,18 @@ final class LongColumn implements DecodedColumn {
 
     @Override
     public void retain(ValueSet values, Selection selection) {
-        LongSet set = (LongSet) values;
         selection.remove(nulls);
+        if (!(values instanceof RankBitmap bitmap)) {
+            retainIntervals((LongSet) values, selection);
+        } else if (sorted && bitmap.countWithin(min, max) <= size / ROWS_PER_SEARCH) {
+            retainIntervals(bitmap.within(min, max), selection);
+        } else {
+            retainDense(bitmap, selection.words, 0, selection.words.length);
+        }
+    }
+
+    private void retainIntervals(LongSet set, Selection selection) {
+
         int first = set.firstReaching(min);
         int end = set.firstAbove(max);
         if (first >= end) {
@@ -150,8 +162,7 @@ final class LongColumn implements DecodedColumn {
 
     @Override
     public boolean isKnownToLack(ValueSet values) {
-        LongSet set = (LongSet) values;
-        if (!sorted || set.lows.length != 1) {
+        if (!sorted || !(values instanceof LongSet set) || set.lows.length != 1) {
             return false;
         }
         int row = firstAtLeast(set.lows[0], 0);
@@ -199,7 +210,7 @@ final class LongColumn implements DecodedColumn {
 
     private void retainByZones(LongSet set, long[] words) {
         int wordsPerZone = ZONE_ROWS / Long.SIZE;
-        long[] denseBits = set.denseBits();
+        RankBitmap bitmap = set.bitmap();
         for (int from = 0, at = 0; from < words.length; from += wordsPerZone, at += 2) {
             int to = Math.min(words.length, from + wordsPerZone);
             while (to > from && words[to - 1] == 0) {
@@ -210,8 +221,7 @@ final class LongColumn implements DecodedColumn {
                 Arrays.fill(words, from, to, 0);
             } else if (verdict == Verdict.SOME && set.lows.length == 1) {
                 retainBetween(set.lows[0], set.highs[0], words, from, to);
-            } else if (verdict == Verdict.SOME && denseBits != null) {
-                retainDense(denseBits, set.lows[0], words, from, to);
+            } else if (verdict == Verdict.SOME && bitmap != null) { retainDense(bitmap, words, from, to);
             } else if (verdict == Verdict.SOME) {
                 retainMembers(set, words, from, to);
             }
@@ -220,35 +230,34 @@ final class LongColumn implements DecodedColumn {
 
     /** These loops have no branch on the data, whose outcome could not be predicted. */
     private void retainBetween(long low, long high, long[] words, int from, int to) {
-        long limit = high - low + Long.MIN_VALUE;
-        long shift = Long.MIN_VALUE - low;
+        long least = Math.max(low, min) - min;
+        long most = Math.min(high, max) - min;
         for (int w = from; w < to; w++) {
             long word = words[w];
             int base = w << 6;
-            long passed = 0;
-            if (Long.bitCount(word) >= CROWDED_WORD) {
+            long failed = 0;
+            if (width <= Short.BYTES && Long.bitCount(word) >= CROWDED_LANES * width) {
+                failed = ~(width == 1 ? Lanes.bytesBetween(packed, base, least, most) : Lanes.shortsBetween(packed, 2 * base, least, most));
+            } else if (Long.bitCount(word) >= CROWDED_WORD) {
                 for (int bit = 0; bit < Long.SIZE; bit++) {
-                    passed |= (rank(base + bit) + shift <= limit ? 1L : 0L) << bit;
+                    failed = failed >>> 1 | LongSet.exceeds(rank(base + bit) - low, high - low);
                 }
             } else {
                 for (long rest = word; rest != 0; rest &= rest - 1) {
-                    int bit = Long.numberOfTrailingZeros(rest);
-                    passed |= (rank(base + bit) + shift <= limit ? 1L : 0L) << bit;
+                    long rank = rank(base + Long.numberOfTrailingZeros(rest));
+                    failed |= (LongSet.exceeds(rank - low, high - low) >> 63) & rest & -rest;
                 }
             }
-            words[w] = word & passed;
+            words[w] = word & ~failed;
         }
     }
 
-    private void retainDense(long[] bits, long lowest, long[] words, int from, int to) {
-        long outside = (long) bits.length * Long.SIZE - 1;
+    private void retainDense(RankBitmap set, long[] words, int from, int to) {
         for (int w = from; w < to; w++) {
             long passed = 0;
             for (long rest = words[w]; rest != 0; rest &= rest - 1) {
                 int bit = Long.numberOfTrailingZeros(rest);
-                long offset = rank((w << 6) + bit) - lowest;
-                int index = (int) (offset >= 0 && offset < outside ? offset : outside);
-                passed |= ((bits[index >>> 6] >>> index) & 1) << bit;
+                passed |= set.bit(rank((w << 6) + bit)) << bit;
             }
             words[w] = passed;
         }
@@ -259,9 +268,34 @@ final class LongColumn implements DecodedColumn {
             long passed = 0;
             for (long rest = words[w]; rest != 0; rest &= rest - 1) {
                 int bit = Long.numberOfTrailingZeros(rest);
-                passed |= (set.contains(rank((w << 6) + bit)) ? 1L : 0L) << bit;
+                passed |= set.mayContain(rank((w << 6) + bit)) << bit;
+            }
+            for (long rest = passed; rest != 0; rest &= rest - 1) {
+                if (!set.contains(rank((w << 6) + Long.numberOfTrailingZeros(rest)))) {
+                    passed &= ~Long.lowestOneBit(rest);
+                }
             }
             words[w] = passed;
+        }
+    }
+
+    @Override
+    public LongVector take(int[] rows, int count, VectorBuffer buffer) {
+        long[] values = buffer.longs(count);
+        int first = rows[0];
+        if (rows[count - 1] - first == count - 1) {
+            unpack(first, count, values);
+        } else {
+            for (int i = 0; i < count; i++) {
+                values[i] = rank(rows[i]);
+            }
+        }
+        return restore(values, count, Bits.take(nulls, rows, count));
+    }
+
+    private void unpack(int first, int count, long[] ranks) {
+        for (int i = 0, at = first * width; i < count; i++, at += width) {
+            ranks[i] = min + ((long) WORD.get(packed, at) & widthMask);
         }
     }
 
@@ -271,22 +305,23 @@ final class LongColumn implements DecodedColumn {
         for (int i = 0; i < rows.length; i++) {
             values[i] = rank(rows[i]);
         }
-        return restore(values, Bits.take(nulls, rows));
+        return restore(values, values.length, Bits.take(nulls, rows));
     }
 
     @Override
     public LongVector vector() {
         long[] values = new long[size];
-        for (int row = 0; row < size; row++) {
-            values[row] = rank(row);
-        }
-        return restore(values, nulls);
+        unpack(0, size, values);
+        return restore(values, size, nulls);
     }
 
-    private LongVector restore(long[] ranks, long @Nullable [] nullRows) {
-        if (order != ValueOrder.INTEGERS || nullRows != null) {
-            for (int i = 0; i < ranks.length; i++) {
-                ranks[i] = nullRows != null && Bits.get(nullRows, i) ? 0 : order.unrank(ranks[i]);
+    private LongVector restore(long[] ranks, int count, long @Nullable [] nullRows) {
+        for (int i = 0; order != ValueOrder.INTEGERS && i < count; i++) {
+            ranks[i] = order.unrank(ranks[i]);
+        }
+        for (int w = 0; nullRows != null && w < nullRows.length; w++) {
+            for (long rest = nullRows[w]; rest != 0; rest &= rest - 1) {
+                ranks[(w << 6) + Long.numberOfTrailingZeros(rest)] = 0;
             }
         }
         return new LongVector(ranks, nullRows);

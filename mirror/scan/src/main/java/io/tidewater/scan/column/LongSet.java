@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Inclusive intervals of {@linkplain ValueOrder#rank ranks}. */
 final class LongSet implements ValueSet {
-    /** A list is held as one bit for each rank in its span if that takes at most this many words for each value. */
-    private static final int DENSE_WORDS_PER_VALUE = 16;
+
 
     final long[] lows;
     final long[] highs;
@@ -26,10 +25,10 @@ final class LongSet implements ValueSet {
     private final int listed;
     private int @Nullable [] hashes;
 
-    /** For a list: exactly its ranks, counted from the lowest, if {@link #dense}; else a superset of their hashes. */
-    private long @Nullable [] members;
-
-    private boolean dense;
+    /** The ranks of a list, if they lie close together. */
+    private @Nullable RankBitmap bitmap;
+    /** For any other list, a superset of their hashes. */
+    private long @Nullable [] sieve;
 
     private LongSet(ValueOrder order, long[] lows, long[] highs, int listed) {
         this.order = order;
@@ -126,13 +125,17 @@ final class LongSet implements ValueSet {
     }
 
     private void noteMembers(long[] ranks) {
-        long span = ranks[ranks.length - 1] - ranks[0];
-        dense = span >= 0 && span >>> 6 < Math.min((long) DENSE_WORDS_PER_VALUE * ranks.length + 64, 1 << 22);
-        long[] bits = dense ? Bits.allocate((int) span + 2) : new long[Integer.highestOneBit(ranks.length)];
-        for (long rank : ranks) {
-            Bits.set(bits, dense ? (int) (rank - ranks[0]) : hashBit(rank, bits));
+        if (RankBitmap.suits(ranks[0], ranks[ranks.length - 1], ranks.length)) {
+            bitmap = new RankBitmap(ranks[0], ranks[ranks.length - 1]);
+            for (long rank : ranks) {
+                bitmap.add(rank);
+            }
+        } else {
+            sieve = new long[Integer.highestOneBit(ranks.length)];
+            for (long rank : ranks) {
+                Bits.set(sieve, hashBit(rank, sieve));
+            }
         }
-        members = bits;
     }
 
     private static int hashBit(long rank, long[] bits) {
@@ -144,16 +147,27 @@ final class LongSet implements ValueSet {
         return (int) ((rank * 0x9E3779B97F4A7C15L) >>> 32);
     }
 
-    /** A bit for each rank from the lowest on, followed by a clear one, if the set is held that way. */
-    long @Nullable [] denseBits() {
-        return dense ? members : null;
+    @Nullable RankBitmap bitmap() {
+        return bitmap;
+    }
+
+    /** 1 for the ranks that it holds and, if it is a list, 0 for most others, with no branch on the rank. */
+    long mayContain(long rank) {
+        long[] bits = sieve;
+        if (bits == null) {
+            return 1;
+        }
+        int bit = hashBit(rank, bits);
+        return (bits[bit >>> 6] >>> bit) & 1;
+    }
+
+    /** The sign bit if {@code above} exceeds {@code width}, unsigned: the borrow of that subtraction, with no branch. */
+    static long exceeds(long above, long width) {
+        return ((~width & above) | ((~width | above) & (width - above))) & Long.MIN_VALUE;
     }
 
     boolean contains(long rank) {
-        long[] bits = members;
-        if (bits != null && !dense && !Bits.get(bits, hashBit(rank, bits))) {
-            return false;
-        }
+
         int interval = firstReaching(rank);
         return interval < lows.length && lows[interval] <= rank;
     }

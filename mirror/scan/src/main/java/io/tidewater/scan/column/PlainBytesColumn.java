@@ -1,5 +1,6 @@
 package io.tidewater.scan.column;
 
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
@@ -77,6 +78,11 @@ final class PlainBytesColumn implements DecodedColumn {
     @Override
     public BytesVector take(int[] rows) {
         return vector.take(rows);
+    }
+
+    @Override
+    public BytesVector take(int[] rows, int count, VectorBuffer buffer) {
+        return new BytesVector(vector.data(), vector.offsets(), rows, Bits.take(nulls(), rows, count));
     }
 
     @Override

@@ -110,15 +110,36 @@ public final class Selection {
         }
     }
 
+    /** How many rows there are, selected or not. */
+    public int size() {
+        return size;
+    }
+
     /** The selected rows, ascending. */
     public int[] rows() {
         int[] rows = new int[count()];
-        int next = 0;
-        for (int w = 0; w < words.length; w++) {
-            for (long rest = words[w]; rest != 0; rest &= rest - 1) {
-                rows[next++] = (w << 6) + Long.numberOfTrailingZeros(rest);
-            }
-        }
+        var _ = rowsFrom(0, rows);
         return rows;
     }
+
+    /** Fills the array with the selected rows from one on, as far as there are any, and returns their number. */
+    public int rowsFrom(int first, int[] rows) {
+        int next = 0;
+        for (int w = first >>> 6; w < words.length && next < rows.length; w++) {
+            long rest = w == first >>> 6 ? words[w] & (-1L << first) : words[w];
+            int count = Math.min(Long.bitCount(rest), rows.length - next);
+            if (count == Long.SIZE) {
+                for (int bit = 0; bit < Long.SIZE; bit++) {
+                    rows[next + bit] = (w << 6) + bit;
+                }
+                next += count;
+            } else {
+                for (int end = next + count; rest != 0 && next != end; rest &= rest - 1) {
+                    rows[next++] = (w << 6) + Long.numberOfTrailingZeros(rest);
+                }
+            }
+        }
+        return next;
+    }
+
 }

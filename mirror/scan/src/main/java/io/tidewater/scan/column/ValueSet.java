@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The values that a condition on one column accepts, as sorted, disjoint intervals. It never holds null. */
-public sealed interface ValueSet permits LongSet, BytesSet {
+public sealed interface ValueSet permits LongSet, RankBitmap, BytesSet {
     /** A set with more single values than this is not looked up in an {@link EqualityIndex}. */
     int MAX_INDEX_PROBES = 64;
 

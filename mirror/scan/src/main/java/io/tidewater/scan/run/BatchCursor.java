@@ -1,5 +1,7 @@
 package io.tidewater.scan.run;
 
+import io.tidewater.scan.column.VectorBuffer;
+import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.column.DecodedColumn;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchCursor implements Scan.Cursor {
     private static final int MAX_HITS_AHEAD = 16;
 
-    private record Found(Group group, int[] rows) {}
+    private record Found(Group group, Hit hit) {}
 
     private final Supplier<@Nullable Hit> hits;
     private final TableView view;
@@ -36,11 +38,13 @@ final class BatchCursor implements Scan.Cursor {
     private final AtomicLong passBytes;
     private long heldBytes;
     private long coldHits;
-    private int[] rows = {};
-    private int next;
+    private final @Nullable List<VectorBuffer> buffers;
+private Selection selection = Selection.none(0);
+private int[] rows = {}; private int nextRow; private int rowsLeft;
 
-    BatchCursor(
-            Supplier<@Nullable Hit> hits, TableView view, List<Column> output, Reading reading, AtomicLong passBytes) {
+    /** @param isTransient see {@link Scan.Pass#transientCursor} */
+BatchCursor( Supplier<@Nullable Hit> hits, TableView view, List<Column> output, Reading reading, AtomicLong passBytes, boolean isTransient) {
+ buffers = isTransient ? output.stream().map(_ -> new VectorBuffer()).toList() : null;
         this.passBytes = passBytes;
         this.reading = reading;
         this.hits = hits;
@@ -50,15 +54,21 @@ final class BatchCursor implements Scan.Cursor {
 
     @Override
     public @Nullable Batch next() {
-        if (next == rows.length && !reading.run(this::advance)) {
+        if (rowsLeft == 0 && !reading.run(this::advance)) {
             return null;
         }
-        int end = Math.min(rows.length, next + Scan.BATCH_ROWS);
-        int[] taken = end - next == rows.length ? rows : Arrays.copyOfRange(rows, next, end);
-        next = end;
+        int most = Math.min(rowsLeft, Scan.BATCH_ROWS);
+        if (buffers == null || rows.length < most) {
+            rows = new int[most];
+        }
+        int count = output.isEmpty() ? most : selection.rowsFrom(nextRow, rows);
+        nextRow = rows[count - 1] + 1;
+        rowsLeft -= count;
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
-        columns.forEach(column -> vectors.add(column.take(taken)));
-        return new Batch(taken.length, vectors);
+        for (int i = 0; i < columns.size(); i++) {
+            vectors.add(buffers == null ? columns.get(i).take(rows) : columns.get(i).take(rows, count, buffers.get(i)));
+        }
+        return new Batch(count, vectors);
     }
 
     private boolean advance() {
@@ -68,7 +78,7 @@ final class BatchCursor implements Scan.Cursor {
             if (hit == null) {
                 break;
             }
-            var found = new Found(hit.in(view), hit.rows());
+            var found = new Found(hit.in(view), hit);
             ahead.add(found);
             if (!isAtHand(found)) {
                 found.group.readAhead(output);
@@ -81,8 +91,7 @@ final class BatchCursor implements Scan.Cursor {
             return false;
         }
         output.forEach(column -> columns.add(first.group.column(column)));
-        rows = first.rows;
-        next = 0;
+        selection = first.hit.selection(); rowsLeft = first.hit.count(); nextRow = 0;
         noteHeld();
         return true;
     }

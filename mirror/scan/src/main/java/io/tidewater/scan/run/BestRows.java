@@ -48,15 +48,15 @@ final class BestRows {
 
     /** Returns false if too many rows tie to be held. The {@link #filter} is sound all the same. */
     boolean offer(Hit hit) {
-        bound.offer(valuesOf(hit), hit.rows());
+        bound.offer(valuesOf(hit), hit.selection().rows());
         bounded = Predicate.All.of(Stream.of(filter, bound.filter()));
         hits.add(withinBound(hit));
-        heldRows += hits.getLast().rows().length;
+        heldRows += hits.getLast().count();
         if (heldRows <= MAX_HELD_ROWS) {
             return true;
         }
         hits = new ArrayList<>(hits());
-        heldRows = hits.stream().mapToLong(held -> held.rows().length).sum();
+        heldRows = hits.stream().mapToLong(held -> held.count()).sum();
         return heldRows <= MAX_HELD_ROWS / 2;
     }
 
@@ -64,12 +64,12 @@ final class BestRows {
     List<Hit> hits() {
         return hits.stream()
                 .map(this::withinBound)
-                .filter(hit -> hit.rows().length > 0)
+                .filter(hit -> hit.count() > 0)
                 .toList();
     }
 
     private Hit withinBound(Hit hit) {
-        return bound.isSet() ? new Hit(hit.part(), hit.group(), bound.within(valuesOf(hit), hit.rows())) : hit;
+        return bound.isSet() ? hit.with(bound.within(valuesOf(hit), hit.selection())) : hit;
     }
 
     private DecodedColumn valuesOf(Hit hit) {

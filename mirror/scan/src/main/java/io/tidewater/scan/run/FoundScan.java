@@ -20,7 +20,7 @@ record FoundScan(List<Hit> hits, TableView view, List<Column> output, Reading re
                         hits,
                         hit -> view.group(hit.part(), hit.group())
                                 .column(column)
-                                .take(hit.rows())));
+                                .take(hit.selection().rows())));
     }
 
     @Override
@@ -30,7 +30,7 @@ record FoundScan(List<Hit> hits, TableView view, List<Column> output, Reading re
 
     @Override
     public long estimatedRows() {
-        return hits.stream().mapToLong(hit -> hit.rows().length).sum();
+        return hits.stream().mapToLong(hit -> hit.count()).sum();
     }
 
     @Override

@@ -54,6 +54,8 @@ record HitPass(
 
     @Override
     public Scan.Cursor cursor() {
-        return new BatchCursor(hits, view, output, reading, cursorBytes);
-    }
+        return new BatchCursor(hits, view, output, reading, cursorBytes, false); }
+
+@Override
+public Scan.Cursor transientCursor() { return new BatchCursor(hits, view, output, reading, cursorBytes, true); }
 }

@@ -91,10 +91,7 @@ final class Search {
                 walk.notePassed(group);
                 view.removeHidden(group, selection);
             }
-            int[] rows = selection.rows();
-            count(group, passed, rows.length);
-            if (rows.length > 0) {
-                return new Hit(group.part(), group.index(), rows, group.isPassing() ? group : null);
+            int found = passed == 0 ? 0 : selection.count(); count(group, passed, found); if (found > 0) { return new Hit(group.part(), group.index(), selection, found, group.isPassing() ? group : null);
             }
         }
         return null;

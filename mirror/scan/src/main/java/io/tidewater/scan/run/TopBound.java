@@ -84,15 +84,15 @@ final class TopBound {
         }
     }
 
-    /** Those of the rows that pass the {@link #filter}. */
-    int[] within(DecodedColumn values, int[] rows) {
+    private int[] within(DecodedColumn values, int[] rows) {
         if (rows.length == 0) {
             return rows;
         }
-        Selection selection = Selection.of(rows, values.size());
-        filter.retain(new OneColumn(values), selection);
-        return selection.rows();
-    }
+        return within(values, Selection.of(rows, values.size())).rows(); }
+
+    /** Those of the rows that pass the {@link #filter}. */
+    Selection within(DecodedColumn values, Selection rows) {
+    Selection selection = rows.copy(); filter.retain(new OneColumn(values), selection); return selection; }
 
     private void offer(Optional<Value> value) {
         if (!isSet()) {

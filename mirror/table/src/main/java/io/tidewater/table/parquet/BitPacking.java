@@ -11,6 +11,9 @@ final class BitPacking {
     /** A value this wide lies within the word that starts at its first byte. */
     static final int ONE_WORD_WIDTH = Long.SIZE - Byte.SIZE;
 
+    /** The same holds of two values this wide. */
+    static final int PAIR_WIDTH = ONE_WORD_WIDTH / 2;
+
     private BitPacking() {}
 
     static int widthOf(long unsigned) {
@@ -67,5 +70,40 @@ final class BitPacking {
             value |= (long) packed[at + Long.BYTES] << (Long.SIZE - (bit & 7));
         }
         return width == Long.SIZE ? value : value & ((1L << width) - 1);
+    }
+
+
+    /** Unpacks {@code count} values of at most 32 bits. Eight fill whole bytes, and one word holds two or four of them. */
+    static void unpack(byte[] packed, int start, int width, int[] values, int from, int count) {
+        long mask = (1L << width) - 1;
+        int done = 0;
+        if (width <= PAIR_WIDTH) {
+            for (int at = start; done + 8 <= count; done += 8, at += width) {
+                unpackFour(packed, at, 0, width, mask, values, from + done);
+                unpackFour(packed, at, 4 * width, width, mask, values, from + done + 4);
+            }
+        }
+        for (; done < count; done++) {
+            values[from + done] = (int) get(packed, start, done, width);
+        }
+    }
+
+    private static void unpackFour(byte[] packed, int start, int bit, int width, long mask, int[] values, int at) {
+        long first = wordAt(packed, start, bit);
+        long second = secondPair(first, packed, start, bit, width);
+        values[at + 3] = (int) ((second >>> width) & mask);
+        values[at + 2] = (int) (second & mask);
+        values[at + 1] = (int) ((first >>> width) & mask);
+        values[at] = (int) (first & mask);
+    }
+
+    /** At least {@link #ONE_WORD_WIDTH} bits from one on. */
+    static long wordAt(byte[] packed, int start, int bit) {
+        return Words.littleLong(packed, start + (bit >>> 3)) >>> (bit & 7);
+    }
+
+    /** The third and fourth value from a bit on, given the {@link #wordAt} that bit. */
+    static long secondPair(long first, byte[] packed, int start, int bit, int width) {
+        return width <= PAIR_WIDTH / 2 ? first >>> (2 * width) : wordAt(packed, start, bit + 2 * width);
     }
 }

@@ -109,13 +109,8 @@ final class ChunkDecoder {
             page.skip(length);
             return null;
         }
-        int[] levels = RunLengthCodec.decode(page, rows, 1);
-        long[] nulls = Bits.allocate(rows);
-        for (int row = 0; row < rows; row++) {
-            nulls[row >>> 6] |= (levels[row] ^ 1L) << row;
-        }
-        return nulls;
-    }
+        return RunLengthCodec.decodeZeros(page, rows);
+}
 
     private ColumnVector readPlain(ByteInput page, int count) {
         return chunk.type().isLong()
@@ -131,30 +126,40 @@ final class ChunkDecoder {
         };
     }
 
-    /** Moves the values apart to make room for the NULL rows. */
+    /** Moves the values, of which there is at least one, apart to make room for the NULL rows. No branch depends on which those are. */
     private static ColumnVector spread(ColumnVector present, long[] nulls, int rows) {
-        if (present instanceof LongVector longs) {
+        int last = present.size() - 1;
+        if (present instanceof LongVector(long[] dense, _)) {
             long[] values = new long[rows];
-            for (int row = 0, next = 0; row < rows; row++) {
-                values[row] = Bits.get(nulls, row) ? 0 : longs.get(next++);
+            for (int row = 0, next = 0; row < rows && next <= last; row++) {
+                int kept = isPresent(nulls, row);
+                values[row] = dense[next] & -kept;
+                next += kept;
             }
             return new LongVector(values, nulls);
         }
         BytesVector bytes = (BytesVector) present;
-        if (bytes.codes() != null) {
+        int[] dense = bytes.codes();
+        if (dense != null) {
             int[] codes = new int[rows];
-            for (int row = 0, next = 0; row < rows; row++) {
-                codes[row] = Bits.get(nulls, row) ? 0 : bytes.entry(next++);
+            for (int row = 0, next = 0; row < rows && next <= last; row++) {
+                int kept = isPresent(nulls, row);
+                codes[row] = dense[next] & -kept;
+                next += kept;
             }
             return new BytesVector(bytes.data(), bytes.offsets(), codes, nulls);
         }
         int[] offsets = new int[rows + 1];
         offsets[0] = bytes.offsets()[0];
         for (int row = 0, next = 0; row < rows; row++) {
-            next += Bits.get(nulls, row) ? 0 : 1;
+            next += isPresent(nulls, row);
             offsets[row + 1] = bytes.offsets()[next];
         }
         return new BytesVector(bytes.data(), offsets, null, nulls);
+    }
+
+    private static int isPresent(long[] nulls, int row) {
+        return (int) (~nulls[row >>> 6] >>> row) & 1;
     }
 
     private static BytesVector widen(LongVector narrow) {

@@ -30,8 +30,12 @@ final class PlainCodec {
         int start = in.position();
         long[] values = new long[count];
         switch (type) {
-            case BOOLEAN -> Arrays.setAll(values, i -> BitPacking.get(bytes, start, i, 1));
-            case INT32 -> Arrays.setAll(values, i -> Words.littleInt(bytes, start + i * Integer.BYTES));
+            case BOOLEAN -> {
+ for (int i = 0; i < count; i++) { values[i] = (bytes[start + (i >>> 3)] >> (i & 7)) & 1; }
+}
+            case INT32 -> {
+ for (int i = 0; i < count; i++) { values[i] = Words.littleInt(bytes, start + i * Integer.BYTES); }
+}
             case FLOAT ->
                 Arrays.setAll(
                         values,

@@ -1,5 +1,6 @@
 package io.tidewater.table.parquet;
 
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
@@ -78,12 +79,31 @@ final class RunLengthCodec {
                 byte[] packed = in.array();
                 int start = in.skip(length * width);
                 int literals = Math.min(length * GROUP, count - at);
-                for (int i = 0; i < literals; i++) {
-                    values[at + i] = (int) BitPacking.get(packed, start, i, width);
-                }
+                BitPacking.unpack(packed, start, width, values, at, literals);
                 at += literals;
             }
         }
         return values;
+    }
+
+
+    /** Decodes values of one bit, and returns as {@link Bits} which of them are 0. */
+    static long[] decodeZeros(ByteInput in, int count) {
+        long[] zeros = Bits.allocate(count);
+        byte[] packed = in.array();
+        for (int at = 0; at < count; ) {
+            int header = in.readVarInt();
+            int length = header >>> 1;
+            boolean repeats = (header & 1) == 0;
+            int start = in.skip(repeats ? 1 : length);
+            int end = at + Math.min(repeats ? length : length * GROUP, count - at);
+            for (int first = at; at < end; ) {
+                int taken = Math.min(Math.min(end - at, BitPacking.ONE_WORD_WIDTH), Long.SIZE - (at & 63));
+                long ones = repeats ? -(packed[start] & 1) : BitPacking.wordAt(packed, start, at - first);
+                zeros[at >>> 6] |= (~ones & ((1L << taken) - 1)) << at;
+                at += taken;
+            }
+        }
+        return zeros;
     }
 }

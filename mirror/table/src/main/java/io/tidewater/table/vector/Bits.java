@@ -64,11 +64,17 @@ public final class Bits {
     }
 
     public static long @Nullable [] take(long @Nullable [] words, int[] rows) {
+        return take(words, rows, rows.length);
+    }
+
+    /** The bits of the first so many rows, or null if none is set. */
+    public static long @Nullable [] take(long @Nullable [] words, int[] rows, int count) {
         if (words == null) {
             return null;
         }
-        long[] taken = allocate(rows.length);
-        for (int i = 0; i < rows.length; i++) {
+        long[] taken = allocate(count);
+        for (int i = 0; i < count; i++) {
+
             taken[i >>> 6] |= ((words[rows[i] >>> 6] >>> rows[i]) & 1) << i;
         }
         return count(taken) == 0 ? null : taken;

@@ -1,0 +1,125 @@
+package io.tidewater.scan.column;
+
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.vector.Bits;
+import org.jspecify.annotations.Nullable;
+import io.tidewater.table.codec.ByteOutput;
+/** Integers as one bit for each in their span. Unlike a {@link LongSet}, it is made without sorting them. */
+final class RankBitmap implements ValueSet {
+    private static final int MAX_WORDS_PER_VALUE = 16;
+    private static final int MAX_WORDS = 1 << 22;
+
+    private final long lowest;
+    /** The last word is empty, and stands for all that lie outside. */
+    private final long[] words;
+    private final long highest;
+    private int listed = -1;
+
+    /** Empty, until it is {@linkplain #add added} to. That must end before it is read. */
+    RankBitmap(long lowest, long highest) {
+        this.lowest = lowest;
+        this.highest = highest;
+        words = new long[(int) ((highest - lowest) >>> 6) + 2];
+    }
+
+    /** The numbers of the selected rows. */
+    static RankBitmap of(Selection selection) {
+        var set = new RankBitmap(0, (long) selection.words.length * Long.SIZE);
+        System.arraycopy(selection.words, 0, set.words, 0, selection.words.length);
+        return set;
+    }
+
+    /** Whether so many values between these bounds are close enough together. */
+    static boolean suits(long lowest, long highest, long count) {
+        return lowest <= highest && (highest - lowest) >>> 6 < Math.min(MAX_WORDS_PER_VALUE * count + 64, MAX_WORDS);
+    }
+
+    void add(long rank) {
+        Bits.set(words, (int) (rank - lowest));
+    }
+
+    /** @param other has the same bounds */
+    void addAll(RankBitmap other) {
+        for (int i = 0; i < words.length; i++) {
+            words[i] |= other.words[i];
+        }
+    }
+
+    /** 1 if it holds the rank, and otherwise 0, with no branch. */
+    long bit(long rank) {
+        long offset = rank - lowest;
+        long beyond = (offset >>> 6) - (words.length - 1);
+        return (words[words.length - 1 + (int) (beyond & (beyond >> 63))] >>> offset) & 1;
+    }
+
+    Verdict covers(long min, long max) {
+        int end = offsetOf(max) + 1;
+        if (max < lowest || min > highest || Bits.nextSet(words, offsetOf(min), end) == end) {
+            return Verdict.NONE;
+        }
+        return min == max ? Verdict.ALL : Verdict.SOME;
+    }
+
+    int countWithin(long min, long max) {
+        if (max < lowest || min > highest) {
+            return 0;
+        }
+        int from = offsetOf(min);
+        int last = offsetOf(max);
+        int count = -Long.bitCount(words[from >>> 6] & ~(-1L << from)) - Long.bitCount(words[last >>> 6] >>> last >>> 1);
+        for (int w = from >>> 6; w <= last >>> 6; w++) {
+            count += Long.bitCount(words[w]);
+        }
+        return count;
+    }
+
+    /** Its values from {@code min} to {@code max}, as intervals. */
+    LongSet within(long min, long max) {
+        long[] values = new long[countWithin(min, max)];
+        for (int i = 0, at = offsetOf(min); i < values.length; i++, at++) {
+            at = Bits.nextSet(words, at, Integer.MAX_VALUE);
+            values[i] = lowest + at;
+        }
+        return LongSet.of(ValueOrder.INTEGERS, values);
+    }
+
+    private int offsetOf(long rank) {
+        return (int) (Math.clamp(rank, lowest, highest) - lowest);
+    }
+
+    @Override
+    public Verdict covers(Value min, Value max) {
+        return covers(ValueOrder.number(min), ValueOrder.number(max));
+    }
+
+    @Override
+    public void writeTo(ByteOutput out) {
+        within(lowest, highest).writeTo(out);
+    }
+
+    @Override
+    public ValueSet complement() {
+        return within(lowest, highest).complement();
+    }
+
+    @Override
+    public ValueSet codes() {
+        return this;
+    }
+
+    @Override
+    public int @Nullable [] hashes() {
+        return null;
+    }
+
+    @Override
+    public int listed() {
+        int known = listed;
+        if (known < 0) {
+            known = Bits.count(words);
+            listed = known;
+        }
+        return known;
+    }
+}
