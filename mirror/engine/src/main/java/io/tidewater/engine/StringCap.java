@@ -54,7 +54,10 @@ final class StringCap {
         }
     }
 
-    private static int longest(BytesVector strings, int rows) { int longest = 0; if (strings.entryCount() > rows) { for (int row = 0; row < rows; row++) {
+    private static int longest(BytesVector strings, int rows) {
+        int longest = 0;
+        if (strings.entryCount() > rows) {
+            for (int row = 0; row < rows; row++) {
                 longest = Math.max(longest, strings.length(row));
             }
             return longest;

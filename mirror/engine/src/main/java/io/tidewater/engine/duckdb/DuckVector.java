@@ -1,13 +1,13 @@
 package io.tidewater.engine.duckdb;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static io.tidewater.engine.duckdb.Api.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_FLOAT;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import io.tidewater.table.vector.Bits;
@@ -279,7 +279,8 @@ public final class DuckVector {
     }
 
     public void setWide(int row, long low, long high) {
-        MEMORY.set(JAVA_LONG_UNALIGNED, data + 16L * row, low); MEMORY.set(JAVA_LONG_UNALIGNED, data + 16L * row + 8, high);
+        MEMORY.set(JAVA_LONG_UNALIGNED, data + 16L * row, low);
+        MEMORY.set(JAVA_LONG_UNALIGNED, data + 16L * row + 8, high);
     }
 
     /** Text must be valid UTF-8. */
@@ -295,11 +296,16 @@ public final class DuckVector {
     public void fillLongs(int at, long[] values, int from, int count) {
         if (width == 8) {
             MemorySegment.copy(values, from, MEMORY, JAVA_LONG, data + 8L * at, count);
-        } else if (type.kind() == DuckType.Kind.FLOAT) { for (int i = 0; i < count; i++) { setDouble(at + i, Double.longBitsToDouble(values[from + i])); } }
- else if (width == 4) {
-   MemorySegment target = MEMORY.asSlice(data + 4L * at, 4L * count);
-   for (int i = 0; i < count; i++) { target.setAtIndex(JAVA_INT_UNALIGNED, i, (int) values[from + i]); }
- } else {
+        } else if (type.kind() == DuckType.Kind.FLOAT) {
+            for (int i = 0; i < count; i++) {
+                setDouble(at + i, Double.longBitsToDouble(values[from + i]));
+            }
+        } else if (width == 4) {
+            MemorySegment target = MEMORY.asSlice(data + 4L * at, 4L * count);
+            for (int i = 0; i < count; i++) {
+                target.setAtIndex(JAVA_INT_UNALIGNED, i, (int) values[from + i]);
+            }
+        } else {
             for (int i = 0; i < count; i++) {
                 setLong(at + i, values[from + i]);
             }

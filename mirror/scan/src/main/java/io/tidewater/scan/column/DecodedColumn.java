@@ -23,10 +23,11 @@ public sealed interface DecodedColumn extends Weighed
     /** For a column that is read once, or has too few rows to be worth packing. */
     static DecodedColumn forOneUse(ColumnVector vector, ValueOrder order) {
         return switch (vector) {
- case LongVector longs when order == ValueOrder.INTEGERS -> new UnpackedColumn(longs);
- case BytesVector strings when strings.codes() != null -> new UnpackedDictionary(strings);
- default -> of(vector, order);
- };}
+            case LongVector longs when order == ValueOrder.INTEGERS -> new UnpackedColumn(longs);
+            case BytesVector strings when strings.codes() != null -> new UnpackedDictionary(strings);
+            default -> of(vector, order);
+        };
+    }
 
     int size();
 

@@ -40,7 +40,7 @@ final class DictionaryColumn implements DecodedColumn {
         entries.retain(set, accepted);
         if (accepted.isEmpty()) {
             selection.clear();
-} else {
+        } else {
             RankBitmap bitmap = RankBitmap.of(accepted);
             codes.retain(bitmap.listed() == 1 ? bitmap.within(0, entries.size()) : bitmap, selection);
         }

@@ -1,6 +1,7 @@
 package io.tidewater.scan.column;
 
 import io.tidewater.table.codec.Words;
+
 /** Tests 64 unsigned numbers of one or two bytes against a range, as many at once as a word holds. */
 final class Lanes {
     private static final long BYTE_ONES = 0x0101010101010101L;

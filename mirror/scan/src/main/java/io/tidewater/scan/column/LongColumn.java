@@ -221,7 +221,8 @@ final class LongColumn implements DecodedColumn {
                 Arrays.fill(words, from, to, 0);
             } else if (verdict == Verdict.SOME && set.lows.length == 1) {
                 retainBetween(set.lows[0], set.highs[0], words, from, to);
-            } else if (verdict == Verdict.SOME && bitmap != null) { retainDense(bitmap, words, from, to);
+            } else if (verdict == Verdict.SOME && bitmap != null) {
+                retainDense(bitmap, words, from, to);
             } else if (verdict == Verdict.SOME) {
                 retainMembers(set, words, from, to);
             }
@@ -237,7 +238,9 @@ final class LongColumn implements DecodedColumn {
             int base = w << 6;
             long failed = 0;
             if (width <= Short.BYTES && Long.bitCount(word) >= CROWDED_LANES * width) {
-                failed = ~(width == 1 ? Lanes.bytesBetween(packed, base, least, most) : Lanes.shortsBetween(packed, 2 * base, least, most));
+                failed = ~(width == 1
+                        ? Lanes.bytesBetween(packed, base, least, most)
+                        : Lanes.shortsBetween(packed, 2 * base, least, most));
             } else if (Long.bitCount(word) >= CROWDED_WORD) {
                 for (int bit = 0; bit < Long.SIZE; bit++) {
                     failed = failed >>> 1 | LongSet.exceeds(rank(base + bit) - low, high - low);

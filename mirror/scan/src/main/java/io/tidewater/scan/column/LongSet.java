@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Inclusive intervals of {@linkplain ValueOrder#rank ranks}. */
 final class LongSet implements ValueSet {
 
-
     final long[] lows;
     final long[] highs;
     private final ValueOrder order;
@@ -147,7 +146,8 @@ final class LongSet implements ValueSet {
         return (int) ((rank * 0x9E3779B97F4A7C15L) >>> 32);
     }
 
-    @Nullable RankBitmap bitmap() {
+    @Nullable
+    RankBitmap bitmap() {
         return bitmap;
     }
 

@@ -1,8 +1,8 @@
 package io.tidewater.scan.column;
 
-import io.tidewater.table.vector.Bits;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,11 @@
 package io.tidewater.scan.column;
 
-import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.table.codec.ByteOutput;
+
 /** Integers as one bit for each in their span. Unlike a {@link LongSet}, it is made without sorting them. */
 final class RankBitmap implements ValueSet {
     private static final int MAX_WORDS_PER_VALUE = 16;
@@ -13,6 +14,7 @@ final class RankBitmap implements ValueSet {
     private final long lowest;
     /** The last word is empty, and stands for all that lie outside. */
     private final long[] words;
+
     private final long highest;
     private int listed = -1;
 
@@ -67,7 +69,8 @@ final class RankBitmap implements ValueSet {
         }
         int from = offsetOf(min);
         int last = offsetOf(max);
-        int count = -Long.bitCount(words[from >>> 6] & ~(-1L << from)) - Long.bitCount(words[last >>> 6] >>> last >>> 1);
+        int count =
+                -Long.bitCount(words[from >>> 6] & ~(-1L << from)) - Long.bitCount(words[last >>> 6] >>> last >>> 1);
         for (int w = from >>> 6; w <= last >>> 6; w++) {
             count += Long.bitCount(words[w]);
         }

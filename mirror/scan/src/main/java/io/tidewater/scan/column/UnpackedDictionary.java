@@ -1,11 +1,12 @@
 package io.tidewater.scan.column;
 
 import io.tidewater.table.schema.Value;
-import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.Bits;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.tidewater.table.vector.BytesVector;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Byte strings and their codes just as they were decoded, for a column that is read once. */
 record UnpackedDictionary(BytesVector vector) implements DecodedColumn {
     @Override

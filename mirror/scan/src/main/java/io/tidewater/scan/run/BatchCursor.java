@@ -1,17 +1,16 @@
 package io.tidewater.scan.run;
 
-import io.tidewater.scan.column.VectorBuffer;
-import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.column.DecodedColumn;
+import io.tidewater.scan.column.Selection;
+import io.tidewater.scan.column.VectorBuffer;
 import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,12 +38,20 @@ final class BatchCursor implements Scan.Cursor {
     private long heldBytes;
     private long coldHits;
     private final @Nullable List<VectorBuffer> buffers;
-private Selection selection = Selection.none(0);
-private int[] rows = {}; private int nextRow; private int rowsLeft;
+    private Selection selection = Selection.none(0);
+    private int[] rows = {};
+    private int nextRow;
+    private int rowsLeft;
 
     /** @param isTransient see {@link Scan.Pass#transientCursor} */
-BatchCursor( Supplier<@Nullable Hit> hits, TableView view, List<Column> output, Reading reading, AtomicLong passBytes, boolean isTransient) {
- buffers = isTransient ? output.stream().map(_ -> new VectorBuffer()).toList() : null;
+    BatchCursor(
+            Supplier<@Nullable Hit> hits,
+            TableView view,
+            List<Column> output,
+            Reading reading,
+            AtomicLong passBytes,
+            boolean isTransient) {
+        buffers = isTransient ? output.stream().map(_ -> new VectorBuffer()).toList() : null;
         this.passBytes = passBytes;
         this.reading = reading;
         this.hits = hits;
@@ -66,7 +73,8 @@ BatchCursor( Supplier<@Nullable Hit> hits, TableView view, List<Column> output, 
         rowsLeft -= count;
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
         for (int i = 0; i < columns.size(); i++) {
-            vectors.add(buffers == null ? columns.get(i).take(rows) : columns.get(i).take(rows, count, buffers.get(i)));
+            vectors.add(
+                    buffers == null ? columns.get(i).take(rows) : columns.get(i).take(rows, count, buffers.get(i)));
         }
         return new Batch(count, vectors);
     }
@@ -91,7 +99,9 @@ BatchCursor( Supplier<@Nullable Hit> hits, TableView view, List<Column> output, 
             return false;
         }
         output.forEach(column -> columns.add(first.group.column(column)));
-        selection = first.hit.selection(); rowsLeft = first.hit.count(); nextRow = 0;
+        selection = first.hit.selection();
+        rowsLeft = first.hit.count();
+        nextRow = 0;
         noteHeld();
         return true;
     }

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param selection no longer changes
  * @param passing the group, if a {@link Sweep} has read it and no cache holds it
  */
-record Hit(Part part, int group, Selection selection, int count, @Nullable Group passing) {
+record Hit(
+        Part part,
+        int group,
+        Selection selection,
+        int count,
+        @Nullable Group passing) {
     Group in(TableView view) {
         return passing != null ? passing : view.group(part, group);
     }
@@ -25,5 +30,4 @@ record Hit(Part part, int group, Selection selection, int count, @Nullable Group
     Hit with(Selection rows) {
         return new Hit(part, group, rows, rows.count(), null);
     }
-
 }

@@ -54,8 +54,11 @@ record HitPass(
 
     @Override
     public Scan.Cursor cursor() {
-        return new BatchCursor(hits, view, output, reading, cursorBytes, false); }
+        return new BatchCursor(hits, view, output, reading, cursorBytes, false);
+    }
 
-@Override
-public Scan.Cursor transientCursor() { return new BatchCursor(hits, view, output, reading, cursorBytes, true); }
+    @Override
+    public Scan.Cursor transientCursor() {
+        return new BatchCursor(hits, view, output, reading, cursorBytes, true);
+    }
 }

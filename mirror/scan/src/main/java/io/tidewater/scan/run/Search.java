@@ -91,7 +91,10 @@ final class Search {
                 walk.notePassed(group);
                 view.removeHidden(group, selection);
             }
-            int found = passed == 0 ? 0 : selection.count(); count(group, passed, found); if (found > 0) { return new Hit(group.part(), group.index(), selection, found, group.isPassing() ? group : null);
+            int found = passed == 0 ? 0 : selection.count();
+            count(group, passed, found);
+            if (found > 0) {
+                return new Hit(group.part(), group.index(), selection, found, group.isPassing() ? group : null);
             }
         }
         return null;

@@ -88,11 +88,15 @@ final class TopBound {
         if (rows.length == 0) {
             return rows;
         }
-        return within(values, Selection.of(rows, values.size())).rows(); }
+        return within(values, Selection.of(rows, values.size())).rows();
+    }
 
     /** Those of the rows that pass the {@link #filter}. */
     Selection within(DecodedColumn values, Selection rows) {
-    Selection selection = rows.copy(); filter.retain(new OneColumn(values), selection); return selection; }
+        Selection selection = rows.copy();
+        filter.retain(new OneColumn(values), selection);
+        return selection;
+    }
 
     private void offer(Optional<Value> value) {
         if (!isSet()) {

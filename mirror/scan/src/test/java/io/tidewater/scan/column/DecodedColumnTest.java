@@ -1,24 +1,25 @@
 package io.tidewater.scan.column;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.table.filter.Filter;
-import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.schema.Value;
-import io.tidewater.table.vector.ColumnVector;
-import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.TreeSet;
-import java.util.Random;
-import java.util.Optional;
-import java.util.Arrays;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,14 +35,27 @@ class DecodedColumnTest {
             long high = vector.get(random.nextInt(vector.size())) + random.nextInt(2);
             ValueSet range = ValueSet.range(ValueOrder.INTEGERS, bound(low), bound(high));
             var listed = new TreeSet<Long>();
-            random.ints(1 + random.nextInt(round % 2 == 0 ? 8 : 800), 0, vector.size()).forEach(row -> listed.add(vector.get(row)));
+            random.ints(1 + random.nextInt(round % 2 == 0 ? 8 : 800), 0, vector.size())
+                    .forEach(row -> listed.add(vector.get(row)));
             for (DecodedColumn column : formsOf(vector, ValueOrder.INTEGERS)) {
-                check(column, vector, range, value -> low <= ValueOrder.number(value) && ValueOrder.number(value) <= high, random);
+                check(
+                        column,
+                        vector,
+                        range,
+                        value -> low <= ValueOrder.number(value) && ValueOrder.number(value) <= high,
+                        random);
                 for (ValueSet set : setsOf(listed)) {
                     check(column, vector, set, value -> listed.contains(ValueOrder.number(value)), random);
-                    check(column, vector, set.complement(), value -> !listed.contains(ValueOrder.number(value)), random);
-                    assertThat(set.covers(new Value.OfLong(Math.min(low, high)), new Value.OfLong(Math.max(low, high))) == Verdict.NONE)
-                        .isEqualTo(listed.subSet(Math.min(low, high), true, Math.max(low, high), true).isEmpty());
+                    check(
+                            column,
+                            vector,
+                            set.complement(),
+                            value -> !listed.contains(ValueOrder.number(value)),
+                            random);
+                    assertThat(set.covers(new Value.OfLong(Math.min(low, high)), new Value.OfLong(Math.max(low, high)))
+                                    == Verdict.NONE)
+                            .isEqualTo(listed.subSet(Math.min(low, high), true, Math.max(low, high), true)
+                                    .isEmpty());
                 }
             }
         }
@@ -51,11 +65,14 @@ class DecodedColumnTest {
     @ValueSource(ints = {1, 3, 64, 300})
     void stringsOfSoManyValuesAreFilteredAndTakenLikeTheirValues(int entries) {
         var random = new Random(entries);
-        BytesVector words = BytesVector.of(IntStream.range(0, entries).mapToObj(i -> "word " + i).toArray(String[]::new));
+        BytesVector words = BytesVector.of(
+                IntStream.range(0, entries).mapToObj(i -> "word " + i).toArray(String[]::new));
         for (int round = 0; round < 12; round++) {
             int[] codes = random.ints(1 + random.nextInt(3000), 0, entries).toArray();
             var vector = new BytesVector(words.data(), words.offsets(), codes, nulls(random, codes.length));
-            List<Value> listed = random.ints(1 + round, 0, entries + 1).<Value>mapToObj(i -> new Value.OfBytes(("word " + i).getBytes(UTF_8))).toList();
+            List<Value> listed = random.ints(1 + round, 0, entries + 1)
+                    .<Value>mapToObj(i -> new Value.OfBytes(("word " + i).getBytes(UTF_8)))
+                    .toList();
             for (BytesVector form : List.of(vector, vector.flatten())) {
                 for (DecodedColumn column : formsOf(form, ValueOrder.BYTES)) {
                     check(column, vector, ValueSet.of(ValueOrder.BYTES, listed), listed::contains, random);
@@ -64,13 +81,21 @@ class DecodedColumnTest {
         }
     }
 
-    private static void check(DecodedColumn column, ColumnVector plain, ValueSet set, Predicate<Value> holds, Random random) {
+    private static void check(
+            DecodedColumn column, ColumnVector plain, ValueSet set, Predicate<Value> holds, Random random) {
         double share = List.of(1.0, 0.8, 0.2, 0.02).get(random.nextInt(4));
-        int[] candidates = IntStream.range(0, plain.size()).filter(_ -> random.nextDouble() < share).toArray();
+        int[] candidates = IntStream.range(0, plain.size())
+                .filter(_ -> random.nextDouble() < share)
+                .toArray();
         Selection selection = Selection.of(candidates, plain.size());
         checkBatches(column, plain, selection, candidates);
         column.retain(set, selection);
-        assertThat(selection.rows()).isEqualTo(Arrays.stream(candidates).filter(row -> Optional.ofNullable(plain.value(row)).filter(holds).isPresent()).toArray());
+        assertThat(selection.rows())
+                .isEqualTo(Arrays.stream(candidates)
+                        .filter(row -> Optional.ofNullable(plain.value(row))
+                                .filter(holds)
+                                .isPresent())
+                        .toArray());
     }
 
     private static void checkBatches(DecodedColumn column, ColumnVector plain, Selection selection, int[] selected) {
@@ -81,7 +106,10 @@ class DecodedColumnTest {
             ColumnVector batch = column.take(rows, count, buffer);
             IntStream.range(0, count).forEach(row -> taken.add(batch.value(row)));
         }
-        assertThat(taken).isEqualTo(Arrays.stream(selected).<@Nullable Value>mapToObj(plain::value).toList());
+        assertThat(taken)
+                .isEqualTo(Arrays.stream(selected)
+                        .<@Nullable Value>mapToObj(plain::value)
+                        .toList());
     }
 
     private static List<DecodedColumn> formsOf(ColumnVector vector, ValueOrder order) {
@@ -89,7 +117,8 @@ class DecodedColumnTest {
     }
 
     private static List<ValueSet> setsOf(NavigableSet<Long> values) {
-        ValueSet intervals = LongSet.of(ValueOrder.INTEGERS, values.stream().mapToLong(Long::longValue).toArray());
+        ValueSet intervals = LongSet.of(
+                ValueOrder.INTEGERS, values.stream().mapToLong(Long::longValue).toArray());
         if (!RankBitmap.suits(values.first(), values.last(), 1000)) {
             return List.of(intervals);
         }
@@ -100,8 +129,11 @@ class DecodedColumnTest {
 
     private static LongVector integers(Random random, int bits, boolean sorted) {
         long mask = bits == 0 ? 0 : -1L >>> (Long.SIZE - bits);
-        long least = List.of(0L, -mask / 2, Long.MIN_VALUE, Long.MAX_VALUE - mask).get(random.nextInt(4));
-        long[] values = random.longs(1 + random.nextInt(3000)).map(value -> least + (value & mask)).toArray();
+        long least =
+                List.of(0L, -mask / 2, Long.MIN_VALUE, Long.MAX_VALUE - mask).get(random.nextInt(4));
+        long[] values = random.longs(1 + random.nextInt(3000))
+                .map(value -> least + (value & mask))
+                .toArray();
         if (sorted) {
             Arrays.sort(values);
         }
@@ -111,7 +143,9 @@ class DecodedColumnTest {
     }
 
     private static long @Nullable [] nulls(Random random, int size) {
-        return random.nextBoolean() ? null : Selection.of(random.ints(1 + size / 5, 0, size).toArray(), size).words;
+        return random.nextBoolean()
+                ? null
+                : Selection.of(random.ints(1 + size / 5, 0, size).toArray(), size).words;
     }
 
     private static Filter.Bound bound(long value) {

@@ -12,7 +12,7 @@ final class BitPacking {
     static final int ONE_WORD_WIDTH = Long.SIZE - Byte.SIZE;
 
     /** The same holds of two values this wide. */
-    static final int PAIR_WIDTH = ONE_WORD_WIDTH / 2;
+    private static final int PAIR_WIDTH = ONE_WORD_WIDTH / 2;
 
     private BitPacking() {}
 
@@ -72,7 +72,6 @@ final class BitPacking {
         return width == Long.SIZE ? value : value & ((1L << width) - 1);
     }
 
-
     /** Unpacks {@code count} values of at most 32 bits. Eight fill whole bytes, and one word holds two or four of them. */
     static void unpack(byte[] packed, int start, int width, int[] values, int from, int count) {
         long mask = (1L << width) - 1;
@@ -103,7 +102,7 @@ final class BitPacking {
     }
 
     /** The third and fourth value from a bit on, given the {@link #wordAt} that bit. */
-    static long secondPair(long first, byte[] packed, int start, int bit, int width) {
+    private static long secondPair(long first, byte[] packed, int start, int bit, int width) {
         return width <= PAIR_WIDTH / 2 ? first >>> (2 * width) : wordAt(packed, start, bit + 2 * width);
     }
 }

@@ -5,7 +5,6 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Values;
-import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
@@ -110,7 +109,7 @@ final class ChunkDecoder {
             return null;
         }
         return RunLengthCodec.decodeZeros(page, rows);
-}
+    }
 
     private ColumnVector readPlain(ByteInput page, int count) {
         return chunk.type().isLong()
@@ -129,7 +128,8 @@ final class ChunkDecoder {
     /** Moves the values, of which there is at least one, apart to make room for the NULL rows. No branch depends on which those are. */
     private static ColumnVector spread(ColumnVector present, long[] nulls, int rows) {
         int last = present.size() - 1;
-        if (present instanceof LongVector(long[] dense, _)) {
+        if (present instanceof LongVector longs) {
+            long[] dense = longs.values();
             long[] values = new long[rows];
             for (int row = 0, next = 0; row < rows && next <= last; row++) {
                 int kept = isPresent(nulls, row);

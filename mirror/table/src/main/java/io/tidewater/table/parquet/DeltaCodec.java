@@ -64,13 +64,9 @@ final class DeltaCodec {
                 int width = packed[widthsAt + miniblock];
                 int start = in.skip(BitPacking.packedBytes(MINIBLOCK, width));
                 int length = Math.min(MINIBLOCK, count - at);
-                if (width <= BitPacking.PAIR_WIDTH && length == MINIBLOCK) {
- value = addUpPairs(packed, start, width, minDelta, value, values, at);
-} else if (width <= BitPacking.ONE_WORD_WIDTH) {
- value = addUpShort(packed, start, width, minDelta, value, values, at, length);
-} else {
- value = addUp(packed, start, width, minDelta, value, values, at, length);
-}
+                value = width <= BitPacking.ONE_WORD_WIDTH
+                        ? addUpShort(packed, start, width, minDelta, value, values, at, length)
+                        : addUp(packed, start, width, minDelta, value, values, at, length);
                 at += length;
             }
         }
@@ -94,26 +90,8 @@ final class DeltaCodec {
             byte[] packed, int start, int width, long minDelta, long last, long[] values, int at, int length) {
         long mask = (1L << width) - 1;
         for (int i = 0, bit = 0; i < length; i++, bit += width) {
-            last += minDelta + (BitPacking.wordAt(packed, start, bit) & mask);
+            last += minDelta + ((Words.littleLong(packed, start + (bit >>> 3)) >>> (bit & 7)) & mask);
             values[at + i] = last;
-        }
-        return last;
-    }
-
-
-    private static long addUpPairs(byte[] packed, int start, int width, long minDelta, long last, long[] values, int at) {
-        long mask = (1L << width) - 1;
-        for (int i = 0; i < MINIBLOCK; i += 4) {
-            long first = BitPacking.wordAt(packed, start, i * width);
-            long second = BitPacking.secondPair(first, packed, start, i * width, width);
-            last += minDelta + (first & mask);
-            values[at + i] = last;
-            last += minDelta + ((first >>> width) & mask);
-            values[at + i + 1] = last;
-            last += minDelta + (second & mask);
-            values[at + i + 2] = last;
-            last += minDelta + ((second >>> width) & mask);
-            values[at + i + 3] = last;
         }
         return last;
     }

@@ -31,11 +31,15 @@ final class PlainCodec {
         long[] values = new long[count];
         switch (type) {
             case BOOLEAN -> {
- for (int i = 0; i < count; i++) { values[i] = (bytes[start + (i >>> 3)] >> (i & 7)) & 1; }
-}
+                for (int i = 0; i < count; i++) {
+                    values[i] = (bytes[start + (i >>> 3)] >> (i & 7)) & 1;
+                }
+            }
             case INT32 -> {
- for (int i = 0; i < count; i++) { values[i] = Words.littleInt(bytes, start + i * Integer.BYTES); }
-}
+                for (int i = 0; i < count; i++) {
+                    values[i] = Words.littleInt(bytes, start + i * Integer.BYTES);
+                }
+            }
             case FLOAT ->
                 Arrays.setAll(
                         values,

@@ -1,8 +1,8 @@
 package io.tidewater.table.parquet;
 
-import io.tidewater.table.vector.Bits;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 
 /** Parquet's mix of run-length encoding and bit packing, which holds dictionary codes and definition levels. */
@@ -85,7 +85,6 @@ final class RunLengthCodec {
         }
         return values;
     }
-
 
     /** Decodes values of one bit, and returns as {@link Bits} which of them are 0. */
     static long[] decodeZeros(ByteInput in, int count) {
