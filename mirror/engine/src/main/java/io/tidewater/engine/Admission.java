@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,6 +33,8 @@ final class Admission implements AutoCloseable {
     private static final int MAX_FETCHING = 48;
 
     private final EngineLimits limits;
+    private final Contention contention;
+    private final IntSupplier freeThreads = this::freeThreads;
     private final Gate lookupGate;
     private final Gate largeGate = new Gate(Math.max(1, CORES - Math.ceilDiv(CORES, 8)));
     private final Gate quickGate;
@@ -49,6 +52,7 @@ final class Admission implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
     Admission(EngineLimits limits, MemoryGuard memory) {
         this.limits = limits;
+        contention = new Contention(limits);
         // A place is held while its next thread wakes, which can take longer than the work.
         lookupGate = new Gate(limits.quickQueries());
         quickGate = new Gate(limits.quickQueries());
@@ -105,6 +109,10 @@ final class Admission implements AutoCloseable {
     <T extends @Nullable Object> T turn(Stage stage, RunningQuery query, Supplier<T> task) {
         query.enter(gate(stage), stage, stage == Stage.LOOKUP ? lookupWaitingRoom : waitingRoom, pools);
         working.add(query);
+        if (working.size() > 1) {
+            contention.noteMeeting(stage);
+        }
+        query.useThreads(freeThreads);
         try {
             return task.get();
         } catch (DuckException e) {
@@ -139,6 +147,14 @@ final class Admission implements AutoCloseable {
     /** Long queries take turns part by part, so if all went on at once, none would end. */
     <T> T whileSpread(RunningQuery query, boolean isLong, Supplier<T> parts) {
         return isLong ? query.behind(longSpreadGate, () -> query.whileSpread(parts)) : query.whileSpread(parts);
+    }
+
+    private int freeThreads() {
+        return contention.freeThreads(working.size());
+    }
+
+    long contestedTurns() {
+        return contention.briefTurns();
     }
 
     boolean isHeavyLaneIdle() {

@@ -45,6 +45,12 @@ public final class QueryEngine implements AutoCloseable {
 
     /** From this many rows on, the heavy lane's threads are worth having if they are free. */
     private static final long PARALLEL_INPUT_ROWS = 1_000_000;
+    /** The same on a node that has no other query, where only the time until the answer counts. */
+    private static final long LONE_PARALLEL_ROWS = 150_000;
+
+    private static final int LEAST_FREE_THREADS = 3;
+    /** Computing with a row costs about as much as decoding so many. */
+    private static final int DECODED_PER_ROW = 8;
 
     /** How often a query starts again after the {@link MemoryGuard} has halted it and found it innocent. */
     private static final int MAX_RESTARTS = 8;
@@ -55,7 +61,6 @@ public final class QueryEngine implements AutoCloseable {
     private final Admission admission;
     private final UnsentResults unsent;
     private final ResultCache results;
-    private final LongAdder quickAnswers = new LongAdder();
     private final LongAdder heavyRuns = new LongAdder();
     private final LongAdder quickRunsInWorker = new LongAdder();
 
@@ -63,9 +68,10 @@ public final class QueryEngine implements AutoCloseable {
         MemoryAccount.STRINGS.limitTo(limits.stringBytes());
         quick = Lane.quick(limits.quickBytes());
         caps = new StringCaps(limits.stringBytes(), quick);
-        workers = new Workers(limits, quickAnswers::sum, metrics);
+
         unsent = new UnsentResults(limits.unsentBytes());
         admission = new Admission(limits, new MemoryGuard(limits.nodeBytes(), false));
+        workers = new Workers(limits, admission::contestedTurns, metrics);
         results = new ResultCache(limits.resultCacheBytes());
         metrics.watch("queries_running", admission::running);
         metrics.watch("queries_queued", admission::queued);
@@ -152,13 +158,11 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Reads a few rows by their keys, in places that no other query takes. */
     public <T> T lookUp(RunningQuery query, Supplier<T> task) {
-        quickAnswers.increment();
         return admission.turn(Stage.LOOKUP, query, task);
     }
 
     /** Runs a query on this thread. The task must {@link RunningQuery#giveWay} often. Null if it gave that, or ran out of time. */
     public <T> @Nullable T inJava(RunningQuery query, Supplier<@Nullable T> task) {
-        quickAnswers.increment();
         return admission.inJava(query, task);
     }
 
@@ -172,7 +176,7 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Where a job would start now. It plans the scans, which can take as long as a scan and so counts as heavy work. */
     public Placement place(Job job, RunningQuery query) {
-        return place(job.call(), lastTurn(query, job.scans()));
+        return place(job.call(), lastTurn(query, job.scans()), query);
     }
 
     @Override
@@ -190,7 +194,6 @@ public final class QueryEngine implements AutoCloseable {
         Supplier<List<Scan>> scans = Suppliers.memoize(job.scans()::get);
         Outcome outcome = admission.trial(Stage.QUICK, query, () -> tryQuickly(call, scans.get(), query));
         if (outcome != null) {
-            quickAnswers.increment();
             return outcome;
         }
         return spreading
@@ -216,20 +219,30 @@ public final class QueryEngine implements AutoCloseable {
         }
     }
 
-    private Placement place(Job.Call call, List<Scan> scans) {
+    private Placement place(Job.Call call, List<Scan> scans, RunningQuery query) {
         long rows = scans.stream().mapToLong(Scan::estimatedRows).sum();
         // Few queries are in the heavy lane at once, which bounds what sweeps ask of the store and the heap.
         if (rows > QUICK_INPUT_ROWS
                 || scans.stream().anyMatch(Scan::sweeps)
+                || gainsFromFreeThreads(scans, query)
                 || (rows > PARALLEL_INPUT_ROWS && admission.isHeavyLaneIdle())) {
             return Placement.HEAVY;
         }
         return caps.of(call).admits(call) ? Placement.NODE : Placement.WORKER;
     }
 
+    /** Whether the query has the node to itself, and will end sooner on all the heavy lane's threads than on its own. */
+    public static boolean gainsFromFreeThreads(List<Scan> scans, RunningQuery query) {
+        return query.freeThreads() >= LEAST_FREE_THREADS
+                && scans.stream()
+                                .mapToLong(scan -> scan.estimatedRows() + scan.rowsToDecode() / DECODED_PER_ROW)
+                                .sum()
+                        > LONE_PARALLEL_ROWS;
+    }
+
     /** Null if it is for the heavy lane. */
     private @Nullable Outcome tryQuickly(Job.Call call, List<Scan> scans, RunningQuery query) {
-        return switch (place(call, scans)) {
+        return switch (place(call, scans, query)) {
             case NODE -> inNode(call, scans, query);
             case WORKER -> inWorker(call, scans, query);
             case HEAVY -> null;

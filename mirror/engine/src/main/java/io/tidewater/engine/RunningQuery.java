@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class RunningQuery implements Cancellation {
     private volatile @Nullable Halt halt;
     private volatile long enteredNanos;
     private volatile LongSupplier timeElsewhere = () -> 0;
+    private volatile IntSupplier freeThreads = () -> 0;
     private Runnable whenSlow = () -> {};
     private @Nullable Gate place;
     private @Nullable Gate waitingRoom;
@@ -116,6 +118,15 @@ public final class RunningQuery implements Cancellation {
 
     String user() {
         return tenant.user();
+    }
+
+    void useThreads(IntSupplier free) {
+        freeThreads = free;
+    }
+
+    @Override
+    public int freeThreads() {
+        return freeThreads.getAsInt();
     }
 
     public Stage stage() {

@@ -13,6 +13,11 @@ public interface Cancellation {
         wait.run();
     }
 
+    /** The threads that the work may use at once because nothing else wants them. None on a node that has other queries. */
+    default int freeThreads() {
+        return 0;
+    }
+
     /** With one more reason to stop. */
     default Cancellation and(Cancellation other) {
         Cancellation first = this;
@@ -26,6 +31,11 @@ public interface Cancellation {
             @Override
             public void waitFor(Runnable wait) {
                 first.waitFor(() -> other.waitFor(wait));
+            }
+
+            @Override
+            public int freeThreads() {
+                return first.freeThreads();
             }
         };
     }

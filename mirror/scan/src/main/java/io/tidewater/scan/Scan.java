@@ -23,6 +23,11 @@ public interface Scan {
         return false;
     }
 
+    /** About how many rows it must decode to yield those that it has found. */
+    default long rowsToDecode() {
+        return 0;
+    }
+
     /** What was read and skipped so far. */
     ScanCounts counts();
 

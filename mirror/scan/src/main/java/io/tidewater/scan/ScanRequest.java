@@ -4,6 +4,7 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,32 @@ public record ScanRequest(
         List<Integer> columnIds,
         Filter filter,
         @Nullable TopN topN,
-        List<SemiJoin> semiJoins) {
+        List<SemiJoin> semiJoins,
+        Use use) {
+    /**
+     * What the statement does with the rows. No answer depends on it.
+     *
+     * @param readsAll whether it is sure to read them all, so that finding them ahead wastes nothing
+     * @param tests asked for on the statement's own thread, and only of a scan that is large enough to gain
+     */
+    public record Use(boolean readsAll, Supplier<List<RowTest>> tests) {
+        public static final Use UNKNOWN = new Use(false, List::of);
+    }
+
+    public ScanRequest(
+            int tableId,
+            boolean feed,
+            List<Integer> columnIds,
+            Filter filter,
+            @Nullable TopN topN,
+            List<SemiJoin> semiJoins) {
+        this(tableId, feed, columnIds, filter, topN, semiJoins, Use.UNKNOWN);
+    }
+
+    public ScanRequest with(Use known) {
+        return new ScanRequest(tableId, feed, columnIds, filter, topN, semiJoins, known);
+    }
+
     /** Whether its result can depend on a column's values. */
     public boolean uses(int columnId) {
         return columnIds.contains(columnId)

@@ -155,7 +155,9 @@ final class BoundQuery {
     }
 
     private List<Scan> planScans() {
-        List<Scan> mirrored = requests.isEmpty() ? List.of() : scope.snapshot().scan(requests, running);
+        List<Scan> mirrored = requests.isEmpty()
+                ? List.of()
+                : scope.snapshot().scan(plan.withUses(requests, binding, running), running);
         List<ScanPlan> all = plan.translation().scans();
         Map<Integer, SystemRows> system = mirrored.size() == all.size()
                 ? Map.of()

@@ -84,7 +84,7 @@ final class JavaRuns {
             long maxRows = maxRows(query);
             long expectedRows = expectedRows(query);
             Size expected = sizeOf(expectedRows, maxRows);
-            if (expected.compareTo(most) > 0) {
+            if (expected.compareTo(most) > 0 || QueryEngine.gainsFromFreeThreads(query.scans(), running)) {
                 found[0] = expected;
                 return null;
             }

@@ -8,8 +8,10 @@ import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.pushdown.ScanUses;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.duckdb.DuckQuery;
+import io.tidewater.executor.expression.EarlyCondition;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.pgsql.PgException;
@@ -18,6 +20,7 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.filter.SemiJoin;
@@ -51,6 +54,8 @@ final class QueryPlan {
 
     private final Supplier<Optional<CompiledQuery>> compiled = Suppliers.memoize(this::compile);
     private final RunSizes sizes;
+    private final Supplier<ScanUses> uses =
+            Suppliers.memoize(() -> new ScanUses(translation().narrowed()));
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
     private volatile @Nullable Rights accepted;
@@ -232,5 +237,24 @@ final class QueryPlan {
                             .toList()));
         }
         return requests;
+    }
+
+    /** Its {@link #requests}, with what one run does with their rows. */
+    List<ScanRequest> withUses(List<ScanRequest> requests, Binding binding, Cancellation run) {
+        List<ScanRequest> known = new ArrayList<>(requests.size());
+        for (int i = 0; i < requests.size(); i++) {
+            Plan.Scan scan = translation.scans().get(mirroredScans.get(i)).step();
+            List<Integer> yielded = requests.get(i).columnIds();
+            known.add(requests.get(i)
+                    .with(new ScanRequest.Use(
+                            uses.get().readsAll(),
+                            () -> uses.get().conditions(scan).stream()
+                                    .filter(EarlyCondition::isCheap)
+                                    .flatMap(condition ->
+                                            EarlyCondition.of(scan, condition, binding.evaluator(), run).stream())
+                                    .filter(test -> yielded.containsAll(test.columnIds()))
+                                    .toList())));
+        }
+        return known;
     }
 }

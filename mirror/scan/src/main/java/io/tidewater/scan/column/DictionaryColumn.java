@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Byte strings as a dictionary and a packed code for each row. A condition is decided once for each entry. */
 final class DictionaryColumn implements DecodedColumn {
+    /** So few accepted codes are tested faster as ranges. */
+    private static final int FEW_CODES = 16;
+
     private final byte[] data;
     private final int[] offsets;
     private final PlainBytesColumn entries;
@@ -42,7 +45,7 @@ final class DictionaryColumn implements DecodedColumn {
             selection.clear();
         } else {
             RankBitmap bitmap = RankBitmap.of(accepted);
-            codes.retain(bitmap.listed() == 1 ? bitmap.within(0, entries.size()) : bitmap, selection);
+            codes.retain(bitmap.listed() <= FEW_CODES ? bitmap.within(0, entries.size()) : bitmap, selection);
         }
     }
 

@@ -28,6 +28,7 @@ final class LongColumn implements DecodedColumn {
     private static final int ROWS_PER_SEARCH = 96;
 
     private static final int ROWS_PER_RUN = 8;
+    private static final int MAX_INTERVALS_IN_LANES = 6;
 
     private final ValueOrder order;
     private final int size;
@@ -155,8 +156,22 @@ final class LongColumn implements DecodedColumn {
             retainByRuns(runs, set, first, selection);
         } else if (sorted && end - first <= size / ROWS_PER_SEARCH) {
             retainBySearch(set, first, end, selection);
+        } else if (width == 1 && set.lows.length > 1 && end - first <= MAX_INTERVALS_IN_LANES) {
+            retainFewIntervals(set, first, end, selection.words);
         } else {
             retainByZones(set, selection.words);
+        }
+    }
+
+    private void retainFewIntervals(LongSet set, int first, int end, long[] words) {
+        long[] candidates = words.clone();
+        Arrays.fill(words, 0);
+        for (int interval = first; interval < end; interval++) {
+            long[] passed = candidates.clone();
+            retainBetween(set.lows[interval], set.highs[interval], passed, 0, passed.length);
+            for (int w = 0; w < words.length; w++) {
+                words[w] |= passed[w];
+            }
         }
     }
 
@@ -257,6 +272,10 @@ final class LongColumn implements DecodedColumn {
 
     private void retainDense(RankBitmap set, long[] words, int from, int to) {
         for (int w = from; w < to; w++) {
+            if (Long.bitCount(words[w]) >= CROWDED_WORD) {
+                words[w] &= set.bitsOfPacked(packed, (w << 6) * width, width, min);
+                continue;
+            }
             long passed = 0;
             for (long rest = words[w]; rest != 0; rest &= rest - 1) {
                 int bit = Long.numberOfTrailingZeros(rest);

@@ -1,13 +1,18 @@
 package io.tidewater.scan.column;
 
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.LongVector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /** Integers as one bit for each in their span. Unlike a {@link LongSet}, it is made without sorting them. */
-final class RankBitmap implements ValueSet {
+public final class RankBitmap implements ValueSet {
+    private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int MAX_WORDS_PER_VALUE = 16;
     private static final int MAX_WORDS = 1 << 22;
 
@@ -19,7 +24,7 @@ final class RankBitmap implements ValueSet {
     private int listed = -1;
 
     /** Empty, until it is {@linkplain #add added} to. That must end before it is read. */
-    RankBitmap(long lowest, long highest) {
+    public RankBitmap(long lowest, long highest) {
         this.lowest = lowest;
         this.highest = highest;
         words = new long[(int) ((highest - lowest) >>> 6) + 2];
@@ -33,7 +38,7 @@ final class RankBitmap implements ValueSet {
     }
 
     /** Whether so many values between these bounds are close enough together. */
-    static boolean suits(long lowest, long highest, long count) {
+    public static boolean suits(long lowest, long highest, long count) {
         return lowest <= highest && (highest - lowest) >>> 6 < Math.min(MAX_WORDS_PER_VALUE * count + 64, MAX_WORDS);
     }
 
@@ -41,10 +46,27 @@ final class RankBitmap implements ValueSet {
         Bits.set(words, (int) (rank - lowest));
     }
 
-    /** @param other has the same bounds */
-    void addAll(RankBitmap other) {
-        for (int i = 0; i < words.length; i++) {
-            words[i] |= other.words[i];
+    /** Adds the first so many values. Any number of threads may do so at once. */
+    public void addAll(LongVector values, int count) {
+        int word = 0;
+        long bits = 0;
+        for (int row = 0; row < count; row++) {
+            if (!values.isNull(row)) {
+                long offset = values.get(row) - lowest;
+                if (offset >>> 6 != word) {
+                    merge(word, bits);
+                    word = (int) (offset >>> 6);
+                    bits = 0;
+                }
+                bits |= 1L << offset;
+            }
+        }
+        merge(word, bits);
+    }
+
+    private void merge(int word, long bits) {
+        if ((bits & ~words[word]) != 0) {
+            WORD.getAndBitwiseOr(words, word, bits);
         }
     }
 
@@ -53,6 +75,16 @@ final class RankBitmap implements ValueSet {
         long offset = rank - lowest;
         long beyond = (offset >>> 6) - (words.length - 1);
         return (words[words.length - 1 + (int) (beyond & (beyond >> 63))] >>> offset) & 1;
+    }
+
+    /** The {@link #bit} of 64 ranks, which lie from byte {@code at} on as their distances from {@code min}. */
+    long bitsOfPacked(byte[] packed, int at, int width, long min) {
+        long mask = width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
+        long passed = 0;
+        for (int i = Long.SIZE - 1; i >= 0; i--) {
+            passed = 2 * passed + bit(min + (Words.littleLong(packed, at + i * width) & mask));
+        }
+        return passed;
     }
 
     Verdict covers(long min, long max) {

@@ -1,5 +1,6 @@
 package io.tidewater.scan.run;
 
+import com.google.common.collect.Lists;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.column.DecodedColumn;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class BatchCursor implements Scan.Cursor {
     private static final int MAX_HITS_AHEAD = 16;
 
-    private record Found(Group group, Hit hit) {}
+    /** @param group absent if the hit has a copy of its rows */
+    private record Found(@Nullable Group group, Hit hit) {}
 
     private final Supplier<@Nullable Hit> hits;
     private final TableView view;
@@ -86,9 +89,9 @@ final class BatchCursor implements Scan.Cursor {
             if (hit == null) {
                 break;
             }
-            var found = new Found(hit.in(view), hit);
+            var found = new Found(hit.copy() == null ? hit.in(view) : null, hit);
             ahead.add(found);
-            if (!isAtHand(found)) {
+            if (found.group != null && !isAtHand(found)) {
                 found.group.readAhead(output);
                 coldHits++;
             }
@@ -98,7 +101,10 @@ final class BatchCursor implements Scan.Cursor {
             noteHeld();
             return false;
         }
-        output.forEach(column -> columns.add(first.group.column(column)));
+        columns.addAll(
+                first.group == null
+                        ? Objects.requireNonNull(first.hit.copy())
+                        : Lists.transform(output, first.group::column));
         selection = first.hit.selection();
         rowsLeft = first.hit.count();
         nextRow = 0;
@@ -113,13 +119,15 @@ final class BatchCursor implements Scan.Cursor {
             now += 2 * column.retainedBytes();
         }
         for (Found found : ahead) {
-            now += found.group.isPassing() ? found.group.part().file().groupBytes() : 0;
+            now += found.group != null && found.group.isPassing()
+                    ? found.group.part().file().groupBytes()
+                    : 0;
         }
         passBytes.addAndGet(now - heldBytes);
         heldBytes = now;
     }
 
     private boolean isAtHand(Found found) {
-        return found.group.isAtHand(output);
+        return found.group == null || found.group.isAtHand(output);
     }
 }

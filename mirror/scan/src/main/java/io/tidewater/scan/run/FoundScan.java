@@ -1,36 +1,219 @@
 package io.tidewater.scan.run;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import io.tidewater.base.Work;
 import io.tidewater.scan.ScanCounts;
+import io.tidewater.scan.column.DecodedColumn;
+import io.tidewater.scan.column.RankBitmap;
+import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.column.VectorBuffer;
+import io.tidewater.scan.split.Estimates;
+import io.tidewater.scan.split.Part;
+import io.tidewater.scan.split.Predicate;
+import io.tidewater.scan.split.Split;
+import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** A scan whose rows have been found, so that only their output columns remain to be read. */
-record FoundScan(List<Hit> hits, TableView view, List<Column> output, Reading reading, ScanCounts counts)
+/**
+ * A scan whose rows have been found, so that only their output columns remain to be read.
+ *
+ * @param estimatedRows their very number
+ */
+record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view, Reading reading, ScanCounts counts)
         implements TableScan {
+    /** Up to so many values are sorted in no time. */
+    private static final int FEW_VALUES = 2048;
+
+    private static final int MAX_SORTED_VALUES = 400_000;
+    /** Sorting a value costs about as much as testing so many rows. */
+    private static final int ROWS_PER_SORTED_VALUE = 64;
+    /** Reaching a row group costs about as much as reading so many rows. */
+    private static final int ROWS_PER_HIT = 256;
+
+    private static final int SAMPLED_HITS = 16;
+
+    /** Whether its {@link #values} are worth their cost, for narrowing a scan that reads so many rows. */
+    boolean canList(Column column, long otherRows) {
+        return estimatedRows <= Math.clamp(otherRows / ROWS_PER_SORTED_VALUE, FEW_VALUES, MAX_SORTED_VALUES)
+                || denseBounds(column).isPresent();
+    }
+
     @Override
     public Optional<ValueSet> values(Column column) {
+        if (!has(column)) {
+            return Estimates.values(split, column);
+        }
+        readAhead(List.of(column));
+        Optional<Range<Long>> dense = estimatedRows <= FEW_VALUES ? Optional.empty() : denseBounds(column);
+        if (dense.isPresent()) {
+            return Work.ifAffordable(() ->
+                    bitmap(column, dense.get().lowerEndpoint(), dense.get().upperEndpoint()));
+        }
         return TableScan.valuesOf(
                 column,
                 Lists.transform(
-                        hits,
-                        hit -> view.group(hit.part(), hit.group())
-                                .column(column)
-                                .take(hit.selection().rows())));
+                        hits, hit -> column(hit, column).take(hit.selection().rows())));
+    }
+
+    private Optional<Range<Long>> denseBounds(Column column) {
+        return Estimates.bounds(split, column)
+                .filter(_ -> ValueOrder.of(column.type()) == ValueOrder.INTEGERS)
+                .map(stats -> stats.min() instanceof Value.OfLong(long min)
+                                && stats.max() instanceof Value.OfLong(long max)
+                                && RankBitmap.suits(min, max, estimatedRows)
+                        ? Range.closed(min, max)
+                        : null);
+    }
+
+    private ValueSet bitmap(Column column, long min, long max) {
+        Work.charge((max - min) / Byte.SIZE);
+        var bitmap = new RankBitmap(min, max);
+        forEachVector(column, (values, count) -> bitmap.addAll((LongVector) values, count));
+        return bitmap;
+    }
+
+    /** Empty if there is no memory for them, or equal values may differ in form. */
+    Optional<JoinHashes> hashes(Column column) {
+        if (!has(column) || ValueOrder.of(column.type()) == ValueOrder.FLOATS) {
+            return Optional.empty();
+        }
+        readAhead(List.of(column));
+        return Work.ifAffordable(() -> {
+            var hashes = new JoinHashes(estimatedRows);
+            forEachVector(column, hashes::add);
+            return hashes;
+        });
+    }
+
+    private void forEachVector(Column column, ObjIntConsumer<ColumnVector> action) {
+        forEachHit(() -> {
+            var buffer = new VectorBuffer();
+            int[] rows = new int[BATCH_ROWS];
+            return index -> {
+                Hit hit = hits.get(index);
+                DecodedColumn values = column(hit, column);
+                for (int next = 0, count;
+                        (count = hit.selection().rowsFrom(next, rows)) > 0;
+                        next = rows[count - 1] + 1) {
+                    action.accept(values.take(rows, count, buffer), count);
+                }
+            };
+        });
+    }
+
+    /** @param actions gives each thread what it is to do with a hit's place */
+    private void forEachHit(Supplier<IntConsumer> actions) {
+        var taken = new AtomicInteger();
+        var _ = reading.inThreads(cost(), () -> {
+            IntConsumer action = actions.get();
+            for (int index; (index = taken.getAndIncrement()) < hits.size(); ) {
+                reading.check();
+                Reading.letOthersRun();
+                action.accept(index);
+            }
+            return true;
+        });
+    }
+
+    FoundScan narrowed(Predicate.Within term) {
+        return narrowed(term.column(), (values, rows) -> values.retain(term.values(), rows));
+    }
+
+    FoundScan narrowed(Column column, JoinHashes hashes) {
+        var sieve = new Sieve(hashes.of(column), _ -> column);
+        return narrowed(column, (values, rows) -> sieve.narrow(_ -> values, rows));
+    }
+
+    private FoundScan narrowed(Column column, BiConsumer<DecodedColumn, Selection> filter) {
+        if (!has(column)) {
+            return this;
+        }
+        readAhead(List.of(column));
+        Hit[] narrowed = new Hit[hits.size()];
+        forEachHit(() -> index -> {
+            Hit hit = hits.get(index);
+            Selection rows = hit.selection().copy();
+            filter.accept(column(hit, column), rows);
+            narrowed[index] = hit.with(rows);
+        });
+        List<Hit> left = Arrays.stream(narrowed).filter(hit -> hit.count() > 0).toList();
+        long rows = rowsOf(left);
+        return new FoundScan(split, left, rows, view, reading, counts.plus(0, 0, 0, rows - estimatedRows));
+    }
+
+    static long rowsOf(List<Hit> hits) {
+        return hits.stream().mapToLong(Hit::count).sum();
+    }
+
+    private boolean has(Column column) {
+        return split.columns().contains(column) || hits.stream().allMatch(hit -> hit.copy() == null);
+    }
+
+    private DecodedColumn column(Hit hit, Column column) {
+        List<DecodedColumn> copy = hit.copy();
+        return copy == null
+                ? hit.in(view).column(column)
+                : copy.get(split.columns().indexOf(column));
+    }
+
+    /** Starts to fetch these columns of all its row groups, which would otherwise each wait for the store in turn. */
+    void readAhead(List<Column> columns) {
+        if (hits.size() > 1) {
+            var byFile = new IdentityHashMap<Part, List<Group>>();
+            lacking(columns)
+                    .forEach(group -> byFile.computeIfAbsent(group.part(), _ -> new ArrayList<>())
+                            .add(group));
+            split.slices().forEach(slice -> view.readAhead(byFile.getOrDefault(slice.part(), List.of()), columns));
+        }
+    }
+
+    private Stream<Group> lacking(List<Column> columns) {
+        return hits.stream()
+                .filter(hit -> hit.copy() == null)
+                .map(hit -> hit.in(view))
+                .filter(group -> !group.isDecoded(columns));
+    }
+
+    /** Going by some of its row groups. */
+    @Override
+    public long rowsToDecode() {
+        int stride = hits.size() / SAMPLED_HITS + 1;
+        long rows = 0;
+        for (int i = 0; i < hits.size(); i += stride) {
+            Hit hit = hits.get(i);
+            if (hit.copy() == null
+                    && !(view.file(hit.part()).isOpen() && hit.in(view).isDecoded(split.columns()))) {
+                rows += (long) stride * hit.selection().size();
+            }
+        }
+        return rows;
+    }
+
+    private long cost() {
+        return hits.size() == 1 ? 0 : estimatedRows + (long) ROWS_PER_HIT * hits.size() + rowsToDecode();
     }
 
     @Override
     public boolean isExact() {
         return true;
-    }
-
-    @Override
-    public long estimatedRows() {
-        return hits.stream().mapToLong(hit -> hit.count()).sum();
     }
 
     @Override
@@ -43,9 +226,9 @@ record FoundScan(List<Hit> hits, TableView view, List<Column> output, Reading re
                     return index < hits.size() ? hits.get(index) : null;
                 },
                 view,
-                output,
+                split.columns(),
                 reading,
-                estimatedRows(),
+                cost(),
                 () -> 0);
     }
 }

@@ -24,7 +24,7 @@ record HitPass(
         AtomicLong cursorBytes)
         implements Scan.Pass {
     /** A thread is worth starting for this many rows. */
-    static final long ROWS_PER_THREAD = 1 << 18;
+    private static final long ROWS_PER_THREAD = 1 << 15;
 
     private static final int MAX_THREADS = 64;
 

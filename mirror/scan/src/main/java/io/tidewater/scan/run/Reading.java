@@ -4,13 +4,19 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One statement's access to files. */
 public final class Reading implements Cancellation {
+    private static final int MAX_CONTESTED_THREADS = 4;
+    private static final long ROWS_PER_CONTESTED_THREAD = 1 << 23;
+
     private final Storage storage;
     private final Cancellation cancellation;
     private final AtomicBoolean hadTurn = new AtomicBoolean();
@@ -55,5 +61,35 @@ public final class Reading implements Cancellation {
             fetch.run();
         }
         cancellation.waitFor(wait);
+    }
+
+    @Override
+    public int freeThreads() {
+        return cancellation.freeThreads();
+    }
+
+    /** Runs a task on as many threads as so many rows are worth, and returns what each gave. They share the work themselves. */
+    <T> List<T> inThreads(long rows, Supplier<T> task) {
+        int threads = Math.max(
+                Math.min(HitPass.threadsFor(rows), freeThreads()),
+                Math.clamp(rows / ROWS_PER_CONTESTED_THREAD, 1, MAX_CONTESTED_THREADS));
+        if (threads == 1) {
+            return List.of(run(task));
+        }
+        List<CompletableFuture<T>> tasks = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> run(task), storage.environment().io()))
+                .limit(threads)
+                .toList();
+        // Even after a failure, since they charge the statement's memory.
+        tasks.forEach(each -> each.handle((_, _) -> true).join());
+        return tasks.stream().map(Waits::outcome).toList();
+    }
+
+    /** Virtual threads are not preempted, and the node's calls and requests run on them too. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    static void letOthersRun() {
+        if (Thread.currentThread().isVirtual()) {
+            Thread.yield();
+        }
     }
 }

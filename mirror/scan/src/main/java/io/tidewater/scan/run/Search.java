@@ -28,6 +28,7 @@ final class Search {
 
     private final TableView view;
     private final Walk walk;
+    private final List<Sieve> sieves;
     private final Supplier<Predicate> filter;
     private final Predicate.@Nullable Within key;
     private final long maxRows;
@@ -44,11 +45,13 @@ final class Search {
             TableView view,
             GroupListing listing,
             Walk walk,
+            List<Sieve> sieves,
             long maxRows,
             List<Column> output,
             Cancellation cancellation) {
         this.view = view;
         this.walk = walk;
+        this.sieves = sieves;
         this.filter = listing.filter();
         this.key = view.keyTerm(filter.get());
         this.maxRows = maxRows;
@@ -79,9 +82,10 @@ final class Search {
                 continue;
             }
             if (key != null && group.isKnownToLack(key.column(), key.values())) {
-                count(group, 0, 0);
+                count(group, 0, 0, 0);
                 continue;
             }
+            Reading.letOthersRun();
             Selection selection = Selection.all(group.rows());
             if (verdict == Verdict.SOME) {
                 predicate.retain(group, selection);
@@ -91,10 +95,14 @@ final class Search {
                 walk.notePassed(group);
                 view.removeHidden(group, selection);
             }
-            int found = passed == 0 ? 0 : selection.count();
-            count(group, passed, found);
+            int visible = passed == 0 ? 0 : selection.count();
+            for (Sieve sieve : sieves) {
+                sieve.narrow(group::column, selection);
+            }
+            int found = sieves.isEmpty() ? visible : selection.count();
+            count(group, passed, visible, found);
             if (found > 0) {
-                return new Hit(group.part(), group.index(), selection, found, group.isPassing() ? group : null);
+                return new Hit(group.part(), group.index(), selection, found, group.isPassing() ? group : null, null);
             }
         }
         return null;
@@ -102,6 +110,10 @@ final class Search {
 
     long heldBytes() {
         return walk.heldBytes();
+    }
+
+    synchronized long rowsRead() {
+        return rowsRead;
     }
 
     private synchronized boolean hasFoundAll() {
@@ -112,10 +124,10 @@ final class Search {
         return unread.plus(partsRead.size(), rowsRead, rowsMasked, rowsFound);
     }
 
-    private synchronized void count(Group group, int passed, int found) {
+    private synchronized void count(Group group, int passed, int visible, int found) {
         partsRead.add(group.part());
         rowsRead += group.rows();
-        rowsMasked += passed - found;
+        rowsMasked += passed - visible;
         rowsFound += found;
         if (group.isPassing()) {
             return;

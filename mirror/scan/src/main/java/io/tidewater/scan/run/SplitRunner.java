@@ -13,6 +13,7 @@ import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
 import java.util.Collections;
+import java.util.List;
 
 /** Runs splits through one process's caches. */
 public record SplitRunner(TableCaches caches) {
@@ -51,7 +52,7 @@ public record SplitRunner(TableCaches caches) {
                 caches.view(new TableAt(at.schema(), at.feed(), at.batch(), false, at.appliedBatch(), at.rewrites()));
         var listing = new GroupListing(view, share.slices(), share::filter, null);
         var sweep = new Sweep(listing, new Wanted(share), caches.storage(), false, 1);
-        var search = new Search(view, listing, sweep, Long.MAX_VALUE, share.columns(), cancellation);
+        var search = new Search(view, listing, sweep, List.of(), Long.MAX_VALUE, share.columns(), cancellation);
         return new HitPass(
                 search::next,
                 view,

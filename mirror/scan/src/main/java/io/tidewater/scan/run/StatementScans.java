@@ -1,9 +1,11 @@
 package io.tidewater.scan.run;
 
 import com.google.common.primitives.ImmutableIntArray;
+import io.tidewater.scan.RowTest;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.split.Predicate;
+import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.run.JoinFilters.Reduction;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.SemiJoin;
@@ -13,7 +15,10 @@ import io.tidewater.table.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +26,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the first stages of one statement's scans together. It finds the rows of each top-N. Then, starting with the
  * smallest, it finds a scan's rows and passes their join values on as a filter, so that the other sides of its joins
- * skip files and rows as well.
+ * skip files and rows as well. A scan that its joins have halved passes its values on again, also to those that narrowed it.
  */
 public final class StatementScans {
-    /** A side with more rows than this passes on only the range of its values. */
-    private static final int MAX_JOIN_VALUES = 400_000;
+    /** A side is found while it has at most so many rows, whatever else the node has to do. */
+    private static final int MAX_JOIN_VALUES = 4_000_000;
+
+    /** Fewer rows are scanned in less time than it takes to prepare anything for them. */
+    private static final int FEW_SCANNED_ROWS = ParquetWriter.ROW_GROUP_ROWS;
+    /** More rows are scanned ahead only on threads that nothing else wants. */
+    private static final int MANY_SCANNED_ROWS = 1_000_000;
+
+    /** A larger table, taken whole, is nearly always the parent of every row that it joins. */
+    private static final int MAX_UNFILTERED_VALUES = 400_000;
     /** Estimates are rough, so a side is tried even if it looks this many times too large. */
-    private static final int ESTIMATE_SLACK = 16;
+    private static final int ESTIMATE_SLACK = 2;
     /** Joining so many rows in memory costs less than narrowing them first. */
     private static final int FEW_ROWS = 64;
-
-    /** A semi-join between two scans, by their indexes. */
-    private record Reduction(int source, Column sourceColumn, int target, Column targetColumn) {}
 
     private final List<TableReference> references = new ArrayList<>();
     private final List<TableScan> scans = new ArrayList<>();
@@ -58,7 +68,7 @@ public final class StatementScans {
                     requests.get(i), needed.get(i), tenantColumns.apply(i), tables.get(i), caches, reading);
             statement.references.add(reference);
             ChunkScan held = inMemory.apply(i);
-            statement.scans.add(reference.best(held != null ? held : reference.open()));
+            statement.scans.add(sifted(reference.best(held != null ? held : reference.open()), requests.get(i)));
         }
         statement.reduce(reductions(requests, tables));
         for (TableScan scan : statement.scans) {
@@ -67,7 +77,43 @@ public final class StatementScans {
                 unfound.readAhead();
             }
         }
+        for (int i = 0; i < requests.size(); i++) {
+            statement.findAhead(i);
+        }
         return Collections.unmodifiableList(statement.scans);
+    }
+
+    private static TableScan sifted(TableScan scan, ScanRequest request) {
+        if (!(scan instanceof SplitScan unfound) || unfound.rowsRead() <= FEW_SCANNED_ROWS) {
+            return scan;
+        }
+        SplitScan sifted = unfound;
+        for (RowTest test : request.use().tests().get()) {
+            sifted = sifted.sifted(test);
+        }
+        return sifted;
+    }
+
+    /** Filters on all free threads, after which the route and the order of joins go by the true number of rows. */
+    private void findAhead(int index) {
+        if (scans.get(index) instanceof SplitScan unfound
+                && unfound.rowsRead() > FEW_SCANNED_ROWS
+                && isFreeToFind(unfound, index)) {
+            scans.set(index, unfound.findAtMost(Long.MAX_VALUE));
+        }
+        if (scans.get(index) instanceof FoundScan found
+                && references.get(index).request().use().readsAll()) {
+            found.readAhead(found.split().columns());
+        }
+    }
+
+    /** Whether finding its rows now only does early what must be done anyway, and keeps no heavy work out of its lane. */
+    private boolean isFreeToFind(SplitScan scan, int index) {
+        TableReference reference = references.get(index);
+        return reference.request().use().readsAll()
+                && (scan.rowsRead() <= MANY_SCANNED_ROWS || reference.reading().freeThreads() > 0)
+                && scan.isFiltered()
+                && !scan.sweeps();
     }
 
     private static List<Reduction> reductions(List<ScanRequest> requests, List<TableParts> tables) {
@@ -80,7 +126,9 @@ public final class StatementScans {
                         target,
                         tables.get(target).table().column(join.columnId()));
                 if (requests.get(target).topN() == null
-                        && compareAlike(reduction.sourceColumn.type(), reduction.targetColumn.type())) {
+                        && compareAlike(
+                                reduction.sourceColumn().type(),
+                                reduction.targetColumn().type())) {
                     reductions.add(reduction);
                 }
             }
@@ -88,24 +136,44 @@ public final class StatementScans {
         return reductions;
     }
 
-    private void reduce(List<Reduction> open) {
+    private void reduce(List<Reduction> all) {
+        List<Reduction> open = new ArrayList<>(all);
+        var filters = new JoinFilters(references, scans);
+        long[] rowsPassedOn = new long[scans.size()];
         while (true) {
-            open.removeIf(reduction -> !mayShrink(scans.get(reduction.target)));
+            open.removeIf(reduction -> !mayShrink(scans.get(reduction.target())));
             if (open.isEmpty()) {
                 return;
             }
             int source = Collections.min(
                             open,
-                            Comparator.comparingLong(it -> scans.get(it.source).estimatedRows()))
-                    .source;
+                            Comparator.comparingLong(
+                                    it -> scans.get(it.source()).estimatedRows()))
+                    .source();
             List<Reduction> useful = new ArrayList<>();
-            open.removeIf(reduction -> reduction.source == source && useful.add(reduction));
-            if (scans.get(source) instanceof SplitScan unfound && isWorthFinding(unfound, useful)) {
+            open.removeIf(reduction -> reduction.source() == source && useful.add(reduction));
+            if (scans.get(source) instanceof SplitScan unfound && isFreeToFind(unfound, source)) {
+                scans.set(source, unfound.findAtMost(Long.MAX_VALUE));
+            } else if (scans.get(source) instanceof SplitScan unfound && isWorthFinding(unfound, useful)) {
                 scans.set(source, references.get(source).inTurn(unfound).findAtMost(MAX_JOIN_VALUES));
             } else if (scans.get(source) instanceof RunScan stored && hasLargerTarget(stored, useful)) {
                 scans.set(source, stored.found());
             }
-            useful.forEach(this::narrow);
+            Map<Column, Optional<ValueSet>> values = new HashMap<>();
+            rowsPassedOn[source] = scans.get(source).estimatedRows();
+            for (Reduction reduction : useful) {
+                filters.narrow(
+                        reduction, () -> values.computeIfAbsent(reduction.sourceColumn(), scans.get(source)::values));
+                TableScan target = scans.get(reduction.target());
+                if (rowsPassedOn[reduction.target()] > FEW_SCANNED_ROWS
+                        && (target instanceof SplitScan || target instanceof FoundScan)
+                        && 2 * target.estimatedRows() < rowsPassedOn[reduction.target()]) {
+                    rowsPassedOn[reduction.target()] = 0;
+                    all.stream()
+                            .filter(next -> next.source() == reduction.target())
+                            .forEach(open::add);
+                }
+            }
         }
     }
 
@@ -113,57 +181,19 @@ public final class StatementScans {
     private boolean isWorthFinding(SplitScan source, List<Reduction> reductions) {
         long estimate = source.estimatedRows();
         return source.split().rows() <= ParquetWriter.ROW_GROUP_ROWS
-                || (estimate <= (long) MAX_JOIN_VALUES * ESTIMATE_SLACK && hasLargerTarget(source, reductions));
+                || (estimate <= (source.isFiltered() ? MAX_JOIN_VALUES * ESTIMATE_SLACK : MAX_UNFILTERED_VALUES)
+                        && hasLargerTarget(source, reductions));
     }
 
     private boolean hasLargerTarget(TableScan source, List<Reduction> reductions) {
         return reductions.stream()
-                .anyMatch(reduction -> scans.get(reduction.target).estimatedRows() > 2 * source.estimatedRows());
+                .anyMatch(reduction -> scans.get(reduction.target()).estimatedRows() > 2 * source.estimatedRows());
     }
 
     private static boolean mayShrink(TableScan scan) {
         return scan instanceof SplitScan
                 || scan instanceof RunScan
-                || (scan instanceof ChunkScan && scan.estimatedRows() > FEW_ROWS);
-    }
-
-    private void narrow(Reduction reduction) {
-        TableScan source = scans.get(reduction.source);
-        TableScan target = scans.get(reduction.target);
-        if (target instanceof ChunkScan held
-                && (source.estimatedRows() > held.estimatedRows() / 2
-                        || (source instanceof ChunkScan other && other.isMostOfTenantOf(held)))) {
-            return;
-        }
-        if (target instanceof RunScan && source.estimatedRows() > target.estimatedRows() / 2) {
-            return;
-        }
-        source.values(reduction.sourceColumn).ifPresent(values -> {
-            var term = new Predicate.Within(reduction.targetColumn, values);
-            scans.set(
-                    reduction.target,
-                    switch (target) {
-                        case SplitScan unfound ->
-                            references
-                                    .get(reduction.target)
-                                    .narrowed(
-                                            unfound,
-                                            term,
-                                            source instanceof ChunkScan held ? held.tenant() : null,
-                                            source instanceof ChunkScan held
-                                                    ? held.asParents(
-                                                            references
-                                                                    .get(reduction.source)
-                                                                    .parts()
-                                                                    .table()
-                                                                    .schema(),
-                                                            reduction.sourceColumn)
-                                                    : null);
-                        case RunScan stored -> stored.narrowed(term);
-                        case ChunkScan held -> held.narrowed(term);
-                        case FoundScan _ -> target;
-                    });
-        });
+                || scan.estimatedRows() > (scan instanceof FoundScan ? Scan.BATCH_ROWS : FEW_ROWS);
     }
 
     /** Whether values of the two types are equal exactly when their physical forms are. */

@@ -84,7 +84,7 @@ final class TopBound {
         }
     }
 
-    private int[] within(DecodedColumn values, int[] rows) {
+    int[] within(DecodedColumn values, int[] rows) {
         if (rows.length == 0) {
             return rows;
         }

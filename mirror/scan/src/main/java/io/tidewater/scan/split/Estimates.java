@@ -3,6 +3,7 @@ package io.tidewater.scan.split;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -14,6 +15,8 @@ import java.util.Optional;
 /** What statistics say of a split before it has run. */
 public final class Estimates {
     private static final int LEAST_ROWS_PER_VALUE = 16;
+
+    private static final int FEW_KEYS = 4096;
 
     private Estimates() {}
 
@@ -87,13 +90,24 @@ public final class Estimates {
     /** A range that holds every value of the column that it yields, if statistics give one. */
     public static Optional<ValueSet> values(Split split, Column column) {
         ValueOrder order = ValueOrder.of(column.type());
-        Optional<ColumnStats> stats = split.slices().stream()
-                .map(slice -> slice.part().stats(column))
-                .reduce((a, b) -> a.merge(b, column.type()));
+        Optional<ColumnStats> stats = bounds(split, column);
         Value min = stats.map(ColumnStats::min).orElse(null);
         Value max = stats.map(ColumnStats::max).orElse(null);
         return min == null || max == null || order == ValueOrder.FLOATS
                 ? Optional.empty()
                 : Optional.of(ValueSet.range(order, new Filter.Bound(min, true), new Filter.Bound(max, true)));
+    }
+
+    /** The statistics of all its files together, if it has any. */
+    public static Optional<ColumnStats> bounds(Split split, Column column) {
+        return split.slices().stream()
+                .map(slice -> slice.part().stats(column))
+                .reduce((a, b) -> a.merge(b, column.type()));
+    }
+
+    /** Whether it asks for so few keys that it will pass most row groups by. */
+    public static boolean looksUp(Split split) {
+        int keys = keysAskedFor(split);
+        return keys <= Math.max(FEW_KEYS, split.rows() / ParquetWriter.ROW_GROUP_ROWS);
     }
 }

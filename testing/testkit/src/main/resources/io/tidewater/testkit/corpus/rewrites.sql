@@ -125,3 +125,18 @@ SELECT (SELECT x.t FROM solo p, solo q LIMIT 1), (SELECT x.b FROM solo p, solo q
 
 -- A table that is named as two columns are
 SELECT b.a, count(*) FROM ones a JOIN twos b USING (id) GROUP BY b.a
+
+-- The join on two inequalities, for which points and ranges meet in the cells of a grid
+SELECT x.id, y.id FROM ones x JOIN ones y ON x.b BETWEEN y.a AND y.id
+SELECT x.id, y.id FROM ones x, twos y WHERE x.a > y.id - 2 AND y.id + 1 > x.a AND y.id <> 3
+SELECT x.id, y.id FROM ones x LEFT JOIN ones y ON x.b BETWEEN y.a AND y.b AND x.id <> y.id AND y.id > 2 AND x.id % 2 = 0
+SELECT x.id, y.id FROM ones y RIGHT JOIN ones x ON x.b >= y.a AND x.b < y.b AND x.id + y.id > 6
+SELECT x.id, y.id FROM ones x LEFT JOIN ones y ON x.b BETWEEN y.a AND y.b AND y.id < 0
+SELECT x.id, y.id, z.id FROM ones x JOIN ones y ON x.a BETWEEN y.a AND y.b JOIN twos z ON z.id BETWEEN x.b AND y.id
+SELECT count(*) FROM ones x JOIN ones y ON x.id BETWEEN 10 / y.a AND 20 / y.a WHERE y.a + 1 <> 1
+SELECT id, (SELECT count(*) FROM ones x JOIN ones y ON x.b BETWEEN y.a AND y.b WHERE x.id > t.id) FROM twos t
+WITH v (n) AS (VALUES ('NaN'::float8), ('Infinity'), ('-Infinity'), (0), ('-0'), (1e308), (-1e308), (1e-320), (1.5), (NULL)) SELECT p.n, r.low, r.high FROM v p LEFT JOIN (SELECT a.n AS low, b.n AS high FROM v a, v b) r ON p.n BETWEEN r.low AND r.high
+WITH v (n) AS (VALUES (9223372036854775807), (9223372036854775806), (-9223372036854775807), (0), (1), (NULL)) SELECT p.n, r.low, r.high FROM v p JOIN (SELECT a.n AS low, b.n AS high FROM v a, v b) r ON p.n BETWEEN r.low AND r.high
+WITH v (n) AS (VALUES ('infinity'::date), ('-infinity'), ('2024-02-29'), ('0044-03-15 BC'), ('9999-12-31'), (NULL)) SELECT p.n, r.low, r.high FROM v p JOIN (SELECT a.n AS low, b.n AS high FROM v a, v b) r ON p.n BETWEEN r.low AND r.high
+WITH v AS (SELECT timestamptz '1969-12-31' + i * i * interval '1.5 s' AS n, i FROM generate_series(1, 900) i UNION ALL VALUES ('infinity'::timestamptz, 0), ('-infinity', 0)) SELECT count(*), sum(p.i * r.i) FROM v p JOIN v r ON p.n BETWEEN r.n AND r.n + r.i % 7 * interval '9 min'
+SELECT count(*), sum(p * r) FROM generate_series(-500, 500) p JOIN generate_series(-500, 500, 7) r ON (p * 0.1)::numeric(9, 1) BETWEEN (r * 0.1)::numeric(9, 1) AND ((r + r % 20) * 0.1)::numeric(9, 1)

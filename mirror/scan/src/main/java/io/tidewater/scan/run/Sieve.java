@@ -1,0 +1,78 @@
+package io.tidewater.scan.run;
+
+import io.tidewater.scan.Batch;
+import io.tidewater.scan.RowTest;
+import io.tidewater.scan.column.DecodedColumn;
+import io.tidewater.scan.column.Selection;
+import io.tidewater.scan.column.VectorBuffer;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BytesVector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Applies a {@link RowTest} to one scan's row groups, for as long as it drops enough rows to repay its cost. */
+final class Sieve {
+    /** After so many groups in a row of which it has kept most rows, it is tried on only a few. */
+    private static final int PATIENCE = 4;
+
+    private static final int GROUPS_PER_TRY = 32;
+
+    private final RowTest test;
+    private final List<Column> columns;
+    private final AtomicInteger groupsWithoutGain = new AtomicInteger();
+
+    Sieve(RowTest test, IntFunction<Column> table) {
+        this.test = test;
+        columns = test.columnIds().stream().map(table::apply).toList();
+    }
+
+    /** @param selection must hold only rows that the statement may see */
+    void narrow(Function<Column, DecodedColumn> group, Selection selection) {
+        int idle = selection.isEmpty() ? -1 : groupsWithoutGain.getAndIncrement();
+        if (idle < 0 || (idle >= PATIENCE && idle % GROUPS_PER_TRY != 0)) {
+            return;
+        }
+        int[] rows = selection.rows();
+        int[] passing = passing(new Batch(
+                rows.length,
+                columns.stream()
+                        .map(group)
+                        .map(column -> rows.length == column.size()
+                                ? column.vector()
+                                : column.take(rows, rows.length, new VectorBuffer()))
+                        .toList()));
+        long[] kept = Bits.allocate(selection.size());
+        for (int place : passing) {
+            Bits.set(kept, rows[place]);
+        }
+        selection.retain(kept);
+        if (2 * passing.length <= rows.length) {
+            groupsWithoutGain.set(0);
+        }
+    }
+
+    /** Tests each entry of a dictionary once. Rows that are null are left to the statement. */
+    private int[] passing(Batch batch) {
+        if (batch.columns().size() != 1
+                || !(batch.columns().getFirst() instanceof BytesVector strings)
+                || strings.entryCount() >= batch.size()) {
+            return test.passing(batch);
+        }
+        int[] accepted = new int[strings.entryCount()];
+        var entries = new BytesVector(strings.data(), strings.offsets(), null, null);
+        for (int entry : test.passing(new Batch(accepted.length, List.of(entries)))) {
+            accepted[entry] = 1;
+        }
+        int[] passing = new int[batch.size()];
+        int count = 0;
+        for (int row = 0; row < passing.length; row++) {
+            passing[count] = row;
+            count += strings.isNull(row) ? 1 : accepted[strings.entry(row)];
+        }
+        return Arrays.copyOf(passing, count);
+    }
+}
