@@ -1,5 +1,8 @@
 package io.tidewater.scan;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
@@ -27,8 +30,15 @@ public record ScanRequest(
      * @param readsAll whether it is sure to read them all, so that finding them ahead wastes nothing
      * @param tests asked for on the statement's own thread, and only of a scan that is large enough to gain
      */
-    public record Use(boolean readsAll, Supplier<List<RowTest>> tests) {
-        public static final Use UNKNOWN = new Use(false, List::of);
+    public record Use(boolean readsAll, @JsonIgnore Supplier<List<RowTest>> tests) {
+        private static final Supplier<List<RowTest>> NO_TESTS = List::of;
+        public static final Use UNKNOWN = withoutTests(false);
+
+        /** Tests stay in the process that has made them. */
+        @JsonCreator
+        public static Use withoutTests(@JsonProperty("readsAll") boolean readsAll) {
+            return new Use(readsAll, NO_TESTS);
+        }
     }
 
     public ScanRequest(

@@ -259,11 +259,17 @@ public final class Utf8Spans {
         if (part.length == 0) {
             return from;
         }
-        int first = Byte.toUnsignedInt(part[0]);
+        // Few places have both its first and its last byte.
+        long first = ONES * Byte.toUnsignedInt(part[0]);
+        long last = ONES * Byte.toUnsignedInt(part[part.length - 1]);
         int limit = to - part.length + 1;
-        for (int at = from; (at = findEither(first, first, data, at, limit)) < limit; at++) {
-            if (standsAt(part, data, at)) {
-                return at;
+        for (int start = from; start < limit; start += Long.BYTES) {
+            long differences = (word(data, start) ^ first) | (word(data, start + part.length - 1) ^ last);
+            for (long zeros = (differences - ONES) & ~differences & (ONES << 7); zeros != 0; zeros &= zeros - 1) {
+                int at = start + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+                if (at < limit && standsAt(part, data, at)) {
+                    return at;
+                }
             }
         }
         return -1;

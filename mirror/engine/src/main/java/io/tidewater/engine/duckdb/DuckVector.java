@@ -9,6 +9,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import io.tidewater.table.vector.Bits;
 import java.lang.foreign.MemorySegment;
@@ -304,6 +305,11 @@ public final class DuckVector {
             MemorySegment target = MEMORY.asSlice(data + 4L * at, 4L * count);
             for (int i = 0; i < count; i++) {
                 target.setAtIndex(JAVA_INT_UNALIGNED, i, (int) values[from + i]);
+            }
+        } else if (width == 2) {
+            MemorySegment target = MEMORY.asSlice(data + 2L * at, 2L * count);
+            for (int i = 0; i < count; i++) {
+                target.setAtIndex(JAVA_SHORT_UNALIGNED, i, (short) values[from + i]);
             }
         } else {
             for (int i = 0; i < count; i++) {

@@ -58,7 +58,9 @@ final class JavaRuns {
 
     /** By the estimates of its scans, which it plans. */
     static Size expectedSize(BoundQuery query) {
-        return sizeOf(expectedRows(query), maxRows(query));
+        return QueryEngine.gainsFromFreeThreads(query.scans(), query.running())
+                ? Size.LARGE
+                : sizeOf(expectedRows(query), maxRows(query));
     }
 
     private static Size sizeOf(long rows, long maxRows) {

@@ -1,5 +1,6 @@
 package io.tidewater.scan.run;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.tidewater.base.Work;
@@ -181,7 +182,9 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
             lacking(columns)
                     .forEach(group -> byFile.computeIfAbsent(group.part(), _ -> new ArrayList<>())
                             .add(group));
-            split.slices().forEach(slice -> view.readAhead(byFile.getOrDefault(slice.part(), List.of()), columns));
+            split.slices().stream()
+                    .takeWhile(_ -> reading.storage().canReadAhead())
+                    .forEach(slice -> view.readAhead(byFile.getOrDefault(slice.part(), List.of()), columns));
         }
     }
 
@@ -229,6 +232,6 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
                 split.columns(),
                 reading,
                 cost(),
-                () -> 0);
+                Suppliers.memoize(() -> hits.stream().mapToLong(Hit::bytes).sum())::get);
     }
 }

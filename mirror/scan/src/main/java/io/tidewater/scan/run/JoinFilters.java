@@ -117,7 +117,9 @@ final class JoinFilters {
                                     references
                                             .get(reduction.target)
                                             .narrowed(
-                                                    unfound, term, source instanceof ChunkScan held ? held.tenant() : null,
+                                                    unfound,
+                                                    term,
+                                                    source instanceof ChunkScan held ? held.tenant() : null,
                                                     source instanceof ChunkScan held
                                                             ? held.asParents(
                                                                     references
