@@ -31,16 +31,22 @@ The roofline is the same grouping over a `numeric(15,2)`: 5 to 9 ns.
 - **Trees.** Nested calls cross to Java once, and the Java executor's loops compute them. The tree is spelled in the call's first argument, so the worker needs no registry. Integers and decimals cross as they are.
 - **128 bits.** A vector that does not fit longs at one scale has two words and two scales for each row. Only a row that overflows those, or is not finite, is boxed. Zeros at the end are counted and not stored, so Prisma's values are longs.
 - **Sums** keep their six limbs, but an unused limb is null, which DuckDB passes over 64 rows at a time.
-- **Tables.** After 500 searches a regular expression gets two automata for ASCII. One finds whether it matches, and the other the longest match, which is PostgreSQL's rule. Groups are found afterwards, within that match.
+- **Tables.** After 500 searches a regular expression gets two automata. One finds whether it matches, and the other the longest match, which is PostgreSQL's rule. Groups are found afterwards, within that match.
 - **Words at a time.** Digits are read and case is changed eight bytes at once. The automaton's first loop read a string, and each look into the table waited for the last: it lost to Java's search for a literal. Now it reads bytes, and runs on while its state stays the same.
 
-Three later changes: a cast from a float to `numeric` fell from 518 to 70, a cast from `jsonb` from 230 to 166, and a sum with a group for each row from 1,554 to 513.
+| later change | before | after |
+|---|---|---|
+| A loop for the cast from a float to `numeric` | 518 | 70 |
+| The same from `jsonb` | 230 | 166 |
+| A sum with a group for each row joins its limbs on vectors | 1,554 | 513 |
+| Two numerics of one table are compared without their keys | 134 | 79 |
+| The automata read any character as one that the expression treats alike, and no longer ASCII alone | 1,592 | 215 |
 
 Over 100 rows a whole query takes 35 to 230 µs, and before took 47 to 310. None rose by more than a tenth.
 
 ## Against PostgreSQL
 
-A cluster mirrored the same table with 2M rows from PostgreSQL 18 under `en_US.UTF-8`, with four threads on each side, and no result cache, shapes or indexes. Times are in ms, before the three later changes.
+A cluster mirrored the same table with 2M rows from PostgreSQL 18 under `en_US.UTF-8`, with four threads on each side, and no result cache, shapes or indexes. Times are in ms, before the later changes.
 The 15,000 rows are a range of the key, which Java computes.
 
 | query | 2M rows | PostgreSQL | 15,000 rows | PostgreSQL |
@@ -85,7 +91,7 @@ None was added. RE2 takes the first alternative where PostgreSQL takes the longe
 
 ## What is left
 
-- A comparison of two plain numerics that both differ by row still makes a text key for each, since it may be a join's condition. So do `min`, `max`, sorting and grouping.
+- A comparison of two plain numerics from different tables still makes a text key for each, since it may be a join's condition. So do `min`, `max`, sorting and grouping.
 - `CASE` and `COALESCE` end a tree, so a numeric is printed there.
 - Functions with arrays or intervals go row by row, such as `regexp_match`: about 1 µs.
-- Text that is not ASCII, and expressions with lookarounds, word bounds, back references or lazy quantifiers, are searched by Java's backtracking.
+- Text with characters beyond U+FFFF, and expressions with lookarounds, word bounds, back references or lazy quantifiers, are searched by Java's backtracking.

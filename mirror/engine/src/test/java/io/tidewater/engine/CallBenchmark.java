@@ -70,6 +70,7 @@ final class CallBenchmark {
             SELECT k, max(rails) FROM t GROUP BY k
             SELECT count(*) FROM t WHERE rails > 500
             SELECT count(*) FROM t WHERE prisma > 500
+            SELECT count(*) FROM t WHERE prisma > rails
             SELECT rails_rate, count(*) FROM t GROUP BY 1
             SELECT doc ->> 'plan', count(*) FROM t GROUP BY 1
             SELECT doc -> 'geo' ->> 'city', count(*) FROM t GROUP BY 1
@@ -81,6 +82,7 @@ final class CallBenchmark {
             SELECT count(*) FROM t WHERE doc @> '{"plan": "p1"}'
             SELECT count(*) FROM t WHERE url ~ 'shop1[0-9]+\\.ex'
             SELECT count(*) FROM t WHERE url ~* '(news|sport|abc)'
+            SELECT count(*) FROM t WHERE url || 'ü' ~* '(news|sport|abc)'
             SELECT regexp_replace(url, '^https?://(?:www\\.)?([^/]+)/.*$', '\\1'), count(*) FROM t GROUP BY 1
             SELECT max(length(regexp_replace(url, '\\d+', '', 'g'))) FROM t
             SELECT substring(url FROM 'shop(\\d+)'), count(*) FROM t GROUP BY 1

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,24 +102,29 @@ public record CallTree(Expr root, List<Expr> leaves) {
         return Call.of(Objects.requireNonNull(OPERATIONS.get(name), name), type, arguments);
     }
 
-    /** The SQL for the tree that begins with this call, if one does. */
-    static Optional<String> write(Call call, Function<Expr, String> leafWriter) {
+    /**
+     * The SQL for the tree that begins with this call, if one does.
+     *
+     * @param mayJoin whether DuckDB could join by a comparison
+     */
+    static Optional<String> write(Call call, Predicate<Call> mayJoin, Function<Expr, String> leafWriter) {
         if (call.isCallOf(IN_PARTS)) {
             return Optional.of(SUM_PARTS + new Spelling(call.argument(0)).arguments(leafWriter));
         }
-        return isRoot(call)
+        return (isRoot(call) || (comparesKeys(call) && !mayJoin.test(call)))
                 ? Optional.of(Carriers.unload(
                         functionFor(call.type()) + new Spelling(call).arguments(leafWriter), call.type()))
                 : Optional.empty();
     }
 
+    /** Java compares numerics without making their keys. */
+    private static boolean comparesKeys(Call call) {
+        return Comparison.of(call).isPresent()
+                && call.children().stream().anyMatch(side -> side.isCallOf(FunctionTable.operation("#numeric_key")));
+    }
+
     private static boolean isRoot(Call call) {
-        if (Comparison.of(call).isPresent()) {
-            // Java compares numerics without their keys. A join needs its comparison for itself.
-            return call.children().stream().anyMatch(Expr::isKnownEarly)
-                    && call.children().stream()
-                            .anyMatch(side -> side.isCallOf(FunctionTable.operation("#numeric_key")));
-        } else if (isLink(call)) {
+        if (isLink(call)) {
             return !call.type().engineName().equals(call.argument(0).type().engineName())
                     && call.argument(0) instanceof Call inner
                     && isOpen(inner)
@@ -176,7 +182,7 @@ public record CallTree(Expr root, List<Expr> leaves) {
             if (part instanceof Call call
                     && calls < MAX_CALLS
                     && (words.isEmpty() || isOpen(call))
-                    && (isLink(call) || isRoot(call))) {
+                    && (isLink(call) || isRoot(call) || comparesKeys(call))) {
                 calls++;
                 addWord(call.operation().name(), call.children().size(), call.type());
                 call.children().forEach(this::add);

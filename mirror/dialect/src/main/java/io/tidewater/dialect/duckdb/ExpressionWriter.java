@@ -206,6 +206,10 @@ final class ExpressionWriter {
                                 .allMatch(e -> e.isKnownEarly() || (Call.size(e) <= CHEAP_SIZE && e.isRepeatable())));
     }
 
+    private boolean mayJoin(Call comparison) {
+        return comparison.children().stream().noneMatch(Expr::isKnownEarly) && !plans.areOfOneScan(comparison.slots());
+    }
+
     private String call(Call call) {
         Operation operation = call.operation();
         if (isAlwaysNull(call)) {
@@ -213,7 +217,7 @@ final class ExpressionWriter {
         }
         sawVolatile |= operation.isVolatile();
         Operation.Syntax syntax = operation.syntax();
-        Optional<String> tree = CallTree.write(call, this::write);
+        Optional<String> tree = CallTree.write(call, this::mayJoin, this::write);
         if (tree.isPresent()) {
             return tree.get();
         } else if (syntax == null || goesToJava(call)) {

@@ -33,6 +33,10 @@ public final class PlanWriter {
     private final OuterValues outerValues = new OuterValues();
 
     private final Plan.Select statement;
+
+    /** All of the statement, once they have been asked for. */
+    private final List<Plan> steps = new ArrayList<>();
+
     private final int attempt;
     private final Set<Plan.Select> repeated;
     private int joins;
@@ -76,6 +80,14 @@ public final class PlanWriter {
                 scans.stream().map(scan -> new Read(scan, outputs(scan))).toList(),
                 expressions.parameters(),
                 expressions.sawVolatile());
+    }
+
+    boolean areOfOneScan(List<Slot> slots) {
+        if (steps.isEmpty()) {
+            statement.walk(steps::add);
+        }
+        return steps.stream()
+                .anyMatch(step -> step instanceof Plan.Scan && step.slots().containsAll(slots));
     }
 
     private String withAllOutputs(Plan.Select query) {

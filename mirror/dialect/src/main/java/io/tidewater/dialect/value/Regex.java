@@ -30,7 +30,7 @@ public final class Regex {
     /** Making the tables takes about as long as so many searches without them. */
     static final int SEARCHES_BEFORE_TABLES = 500;
 
-    private static final int BYTES_OF_TABLES = 48 << 10;
+    private static final int BYTES_OF_TABLES = 128 << 10;
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
 
     /** A function that is built on another adds a second one. */
@@ -57,7 +57,7 @@ public final class Regex {
     /** Threads may miss each other's counts. */
     private int searches;
 
-    private volatile @Nullable AsciiRegex tables;
+    private volatile @Nullable RegexTables tables;
 
     /** Where a match and its groups lie in a text. */
     public static final class Match {
@@ -139,9 +139,9 @@ public final class Regex {
         return new Search(text, 0, false).findsAny();
     }
 
-    private @Nullable AsciiRegex tablesIfDue() {
+    private @Nullable RegexTables tablesIfDue() {
         if (searches < SEARCHES_BEFORE_TABLES && ++searches == SEARCHES_BEFORE_TABLES) {
-            tables = AsciiRegex.of(syntax.java(), c -> collation.covers(syntax.classes(), Character.toString(c)))
+            tables = RegexTables.of(syntax.java(), c -> collation.covers(syntax.classes(), Character.toString(c)))
                     .orElse(null);
             COMPILED.put(key, this);
         }
@@ -262,10 +262,10 @@ public final class Regex {
     private final class Search {
         private final String text;
         private final boolean withGroups;
-        private final @Nullable AsciiRegex quick;
+        private final @Nullable RegexTables quick;
 
         /** Null if Java is to search the text. */
-        private final byte @Nullable [] ascii;
+        private final byte @Nullable [] symbols;
 
         private @Nullable Matcher matcher;
         private int from;
@@ -278,15 +278,15 @@ public final class Regex {
             this.withGroups = withGroups;
             from = start;
             quick = tablesIfDue();
-            ascii = quick == null ? null : quick.bytesOf(text);
-            if (ascii == null) {
+            symbols = quick == null ? null : quick.symbolsOf(text);
+            if (symbols == null) {
                 collation.require(syntax.classes(), text);
             }
         }
 
         boolean findsAny() {
-            return (quick != null && ascii != null)
-                    ? quick.isFoundIn(ascii)
+            return (quick != null && symbols != null)
+                    ? quick.isFoundIn(symbols)
                     : guarded(() -> matcher().find());
         }
 
@@ -313,12 +313,12 @@ public final class Regex {
         }
 
         private @Nullable Match find() {
-            if (quick != null && ascii != null && ascii.length <= AsciiRegex.MAX_LENGTH_FOR_EXTENTS) {
-                long extent = quick.extent(ascii, from);
+            if (quick != null && symbols != null && symbols.length <= RegexTables.MAX_LENGTH_FOR_EXTENTS) {
+                long extent = quick.extent(symbols, from);
                 if (extent < 0) {
                     return null;
                 }
-                int[] bounds = quick.bounds(ascii, extent, withGroups);
+                int[] bounds = quick.bounds(symbols, extent, withGroups);
                 if (bounds != null) {
                     return new Match(text, bounds);
                 }

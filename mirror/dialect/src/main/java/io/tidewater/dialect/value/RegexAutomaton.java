@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A {@link RegexProgram} as a table, which reads each character of an ASCII text once. It never changes. */
+/** A {@link RegexProgram} as a table, which reads each symbol of a text once. It never changes. */
 final class RegexAutomaton {
     static final int MAX_CELLS = 4096;
 
@@ -25,13 +25,13 @@ final class RegexAutomaton {
     private static final char ACCEPTS = 2;
     private static final char FAILS = 3;
 
-    private final byte[] classes;
+    private final char[] classes;
     private final char[] table;
 
     /** The row for a start after the text's first character. That for its very start is 0. */
     private final int laterStart;
 
-    private RegexAutomaton(byte[] classes, char[] table, int laterStart) {
+    private RegexAutomaton(char[] classes, char[] table, int laterStart) {
         this.classes = classes;
         this.table = table;
         this.laterStart = laterStart;
@@ -45,7 +45,7 @@ final class RegexAutomaton {
     static Optional<RegexAutomaton> of(RegexProgram program, boolean searches) {
         List<Step> steps = program.steps();
         List<BitSet> takers = new ArrayList<>();
-        byte[] classes = new byte[RegexProgram.ASCII];
+        char[] classes = new char[program.characters().length()];
         for (int c = 0; c < classes.length; c++) {
             var taking = new BitSet();
             for (int step = 0; step < steps.size(); step++) {
@@ -54,7 +54,7 @@ final class RegexAutomaton {
             if (!takers.contains(taking)) {
                 takers.add(taking);
             }
-            classes[c] = (byte) takers.indexOf(taking);
+            classes[c] = (char) takers.indexOf(taking);
         }
         int width = 1 + takers.size();
         List<BitSet> states = new ArrayList<>(List.of(
@@ -126,7 +126,7 @@ final class RegexAutomaton {
             }
             // While the row stays the same, no look into the table has to wait for the one before.
             int next = row;
-            while (at < text.length && (next = table[row + 1 + classes[text[at]]]) == row) {
+            while (at < text.length && (next = table[row + 1 + classes[text[at] & 0xff]]) == row) {
                 at++;
             }
             if (at == text.length) {

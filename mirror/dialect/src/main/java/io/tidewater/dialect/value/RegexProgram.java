@@ -13,12 +13,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A regular expression as a graph of steps over ASCII. It is read from what {@link RegexSyntax} writes, and Java says which
+ * A regular expression as a graph of steps over a {@link RegexAlphabet}. It is read from what {@link RegexSyntax} writes, and Java says which
  * characters each class has. There is none for lookarounds, back references, lazy quantifiers, captures that repeat, or repeats of
  * what can be empty.
  */
 final class RegexProgram {
-    static final int ASCII = 128;
 
     private static final int MAX_STEPS = 300;
     private static final int MAX_SOURCE = 4000;
@@ -37,10 +36,10 @@ final class RegexProgram {
         ACCEPT
     }
 
-    /** @param low a bit for each of the first 64 characters that it takes */
-    record Step(Action action, int next, int other, long low, long high) {
-        boolean takes(int character) {
-            return (((character < Long.SIZE ? low : high) >>> character) & 1) != 0;
+    /** @param low a bit for each of the first 64 symbols that it takes */
+    record Step(Action action, int next, int other, long low, long middle, long high) {
+        boolean takes(int symbol) {
+            return (((symbol < Long.SIZE ? low : symbol < 2 * Long.SIZE ? middle : high) >>> symbol) & 1) != 0;
         }
     }
 
@@ -56,6 +55,8 @@ final class RegexProgram {
     }
 
     private final String source;
+    private final String characters;
+    private final List<Pattern> classes = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private final int first;
     private int at;
@@ -63,6 +64,7 @@ final class RegexProgram {
 
     private RegexProgram(String java) {
         source = java;
+        characters = RegexAlphabet.charactersFor(java);
         first = alternatives().emitter.applyAsInt(add(Action.ACCEPT, 0, 0));
     }
 
@@ -78,6 +80,16 @@ final class RegexProgram {
 
     List<Step> steps() {
         return steps;
+    }
+
+    /** The one that each symbol stands for. */
+    String characters() {
+        return characters;
+    }
+
+    /** What matches one character, be it a literal. */
+    List<Pattern> classes() {
+        return classes;
     }
 
     int first() {
@@ -106,11 +118,11 @@ final class RegexProgram {
             index = step.next;
             undo = size < undo.length ? undo : Arrays.copyOf(undo, 2 * size);
             boolean holds = switch (step.action) {
-                case TAKE -> position < end && step.takes(text[position++]);
+                case TAKE -> position < end && step.takes(text[position++] & 0xff);
                 case CHOOSE -> {
                     undo[size++] = step.other;
                     undo[size++] = position;
-                    for (; isRun && position < end && next.takes(text[position]); position++) {
+                    for (; isRun && position < end && next.takes(text[position] & 0xff); position++) {
                         tries++;
                     }
                     undo[size++] = position;
@@ -201,7 +213,7 @@ final class RegexProgram {
 
     private int loop(Part once, int next) {
         int choice = add(Action.CHOOSE, 0, next);
-        steps.set(choice, new Step(Action.CHOOSE, once.emitter.applyAsInt(choice), next, 0, 0));
+        steps.set(choice, new Step(Action.CHOOSE, once.emitter.applyAsInt(choice), next, 0, 0, 0));
         return choice;
     }
 
@@ -220,13 +232,15 @@ final class RegexProgram {
                             Action.MARK, inner.emitter.applyAsInt(add(Action.MARK, next, 2 * group + 1)), 2 * group),
                     inner.canBeEmpty);
         }
-        Matcher one = Pattern.compile(oneCharacter(), Pattern.DOTALL).matcher("");
-        var characters = new BitSet(ASCII);
-        IntStream.range(0, ASCII)
-                .filter(c -> one.reset(Character.toString(c)).matches())
-                .forEach(characters::set);
-        long[] words = Arrays.copyOf(characters.toLongArray(), 2);
-        return new Part(next -> add(new Step(Action.TAKE, next, 0, words[0], words[1])), false);
+        classes.add(Pattern.compile(oneCharacter(), Pattern.DOTALL));
+        Matcher one = classes.getLast().matcher("");
+        var taken = new BitSet();
+        IntStream.range(0, characters.length())
+                .filter(symbol ->
+                        one.reset(characters.substring(symbol, symbol + 1)).matches())
+                .forEach(taken::set);
+        long[] words = Arrays.copyOf(taken.toLongArray(), RegexAlphabet.MAX_SYMBOLS / Long.SIZE);
+        return new Part(next -> add(new Step(Action.TAKE, next, 0, words[0], words[1], words[2])), false);
     }
 
     private Part restOfGroup() {
@@ -258,7 +272,7 @@ final class RegexProgram {
     }
 
     private int add(Action action, int next, int other) {
-        return add(new Step(action, next, other, 0, 0));
+        return add(new Step(action, next, other, 0, 0, 0));
     }
 
     private int add(Step step) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** An expression that has run often is searched by tables, and a new one by Java. */
 class RegexTest {
     private static final List<String> ATOMS =
-            List.of("a", "a", "b", "b", "A", ".", "[ab]", "[^a]", "\\d", "\\w", "\\S", "\\.", "\\n");
+            List.of("a", "a", "b", "b", "A", ".", "[ab]", "[^a]", "ж", "[é-я]", "\\d", "\\w", "\\S", "\\.", "\\n");
     private static final List<String> QUANTIFIERS =
             List.of("", "", "", "", "", "*", "+", "?", "?", "{2}", "{0,2}", "{1,}", "{0}");
 
@@ -27,16 +27,17 @@ class RegexTest {
             String source = expression(2);
             String flags = pick(List.of("", "g", "g", "gi", "n"));
             Regex practised = practised(source, flags);
-            withTables += AsciiRegex.of(new RegexSyntax(source, false, false, Collation.BUILT_IN).java(), _ -> true)
+            withTables += RegexTables.of(new RegexSyntax(source, false, false, Collation.BUILT_IN).java(), _ -> true)
                             .isPresent()
                     ? 1
                     : 0;
             var fresh = new Regex(source, flags);
             for (int i = 0; i < 20; i++) {
-                String text = Stream.generate(() -> pick(List.of("a", "a", "b", "b", "ab", "A", "1", ".", "\n")))
+                String text = Stream.generate(() -> pick(
+                                        List.of("a", "a", "b", "b", "ab", "A", "1", "ж", "Ж", "д", "ü", ".", "\n")))
                                 .limit(random.nextInt(8))
                                 .collect(Collectors.joining())
-                        + (i == 0 ? "é" : "");
+                        + (i == 0 ? "😀" : "");
                 assertThat(answers(practised, text))
                         .as("%s with the flags '%s' in '%s'", source, flags, text)
                         .isEqualTo(answers(fresh, text));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.duckdb.CallTree;
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.QueryExecutor;
@@ -45,6 +46,16 @@ class VectorCallsTest {
         assertThat(rows(live, "EXPLAIN VERBOSE SELECT round(n / 3.0 * n - 1, 2) FROM numbers")
                         .getLast())
                 .containsOnlyOnce(CallTree.PREFIX);
+    }
+
+    @Test
+    void onlyAJoinMakesKeysToCompareNumerics() throws SQLException {
+        assertThat(rows(live, "EXPLAIN VERBOSE SELECT n FROM numbers WHERE n / 3.0 = 7.0 / n")
+                        .getLast())
+                .containsOnlyOnce(CallTree.PREFIX);
+        assertThat(rows(live, "EXPLAIN VERBOSE SELECT a.n FROM numbers a, numbers b WHERE a.n / 3.0 = 7.0 / b.n")
+                        .getLast())
+                .doesNotContain(CallTree.functionFor(SqlType.BOOL));
     }
 
     @Test

@@ -1,47 +1,37 @@
 package io.tidewater.dialect.value;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.CharMatcher;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Searches ASCII texts by tables, for the leftmost match and then the longest, as PostgreSQL does. It never changes. */
-final class AsciiRegex {
+/** Searches texts by tables, for the leftmost match and then the longest, as PostgreSQL does. Any thread may call. */
+final class RegexTables {
     /** Finding a match's start can take the square of the length. */
     static final int MAX_LENGTH_FOR_EXTENTS = 1000;
 
     private final RegexProgram program;
     private final RegexAutomaton searching;
     private final RegexAutomaton anchored;
-    private final CharMatcher unknown;
+    private final RegexAlphabet alphabet;
 
-    private AsciiRegex(RegexProgram program, RegexAutomaton searching, RegexAutomaton anchored, IntPredicate isKnown) {
+    private RegexTables(RegexProgram program, RegexAutomaton searching, RegexAutomaton anchored, IntPredicate isKnown) {
         this.program = program;
         this.searching = searching;
         this.anchored = anchored;
-        unknown = CharMatcher.anyOf(IntStream.range(1, RegexProgram.ASCII)
-                        .filter(isKnown.negate())
-                        .mapToObj(Character::toString)
-                        .collect(Collectors.joining()))
-                .precomputed();
+        alphabet = new RegexAlphabet(program, isKnown);
     }
 
-    /** @param isKnown whether the source is known to put a character into the same classes */
-    static Optional<AsciiRegex> of(String java, IntPredicate isKnown) {
+    /** @param isKnown see {@link RegexAlphabet} */
+    static Optional<RegexTables> of(String java, IntPredicate isKnown) {
         return RegexProgram.of(java)
                 .flatMap(program -> RegexAutomaton.of(program, true)
                         .flatMap(searching -> RegexAutomaton.of(program, false)
-                                .map(anchored -> new AsciiRegex(program, searching, anchored, isKnown))));
+                                .map(anchored -> new RegexTables(program, searching, anchored, isKnown))));
     }
 
-    /** Null unless it can search the text. */
-    byte @Nullable [] bytesOf(String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        return bytes.length == text.length() && unknown.matchesNoneOf(text) ? bytes : null;
+    /** What the other methods take. Null unless they can search the text. */
+    byte @Nullable [] symbolsOf(String text) {
+        return alphabet.symbolsOf(text);
     }
 
     boolean isFoundIn(byte[] text) {
