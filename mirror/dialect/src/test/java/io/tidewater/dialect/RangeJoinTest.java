@@ -12,7 +12,8 @@ class RangeJoinTest {
             a JOIN b ON a.id BETWEEN b.id AND b.id + 9                          | true
             a, b WHERE b.at >= a.at AND a.at + interval '1 hour' > b.at         | true
             a LEFT JOIN b ON a.amount BETWEEN b.amount AND b.amount             | true
-            b LEFT JOIN a ON a.id BETWEEN b.id AND b.id + 9                     | false
+            b LEFT JOIN a ON a.id BETWEEN b.id AND b.id + 9                     | true
+            b FULL JOIN a ON a.id BETWEEN b.id AND b.id + 9 AND a.at = b.at     | false
             a JOIN b ON a.id BETWEEN b.id AND b.id + 9 WHERE a.owner = b.owner  | false
             a JOIN b ON a.id >= b.id                                            | false
             """)

@@ -140,3 +140,7 @@ WITH v (n) AS (VALUES (9223372036854775807), (9223372036854775806), (-9223372036
 WITH v (n) AS (VALUES ('infinity'::date), ('-infinity'), ('2024-02-29'), ('0044-03-15 BC'), ('9999-12-31'), (NULL)) SELECT p.n, r.low, r.high FROM v p JOIN (SELECT a.n AS low, b.n AS high FROM v a, v b) r ON p.n BETWEEN r.low AND r.high
 WITH v AS (SELECT timestamptz '1969-12-31' + i * i * interval '1.5 s' AS n, i FROM generate_series(1, 900) i UNION ALL VALUES ('infinity'::timestamptz, 0), ('-infinity', 0)) SELECT count(*), sum(p.i * r.i) FROM v p JOIN v r ON p.n BETWEEN r.n AND r.n + r.i % 7 * interval '9 min'
 SELECT count(*), sum(p * r) FROM generate_series(-500, 500) p JOIN generate_series(-500, 500, 7) r ON (p * 0.1)::numeric(9, 1) BETWEEN (r * 0.1)::numeric(9, 1) AND ((r + r % 20) * 0.1)::numeric(9, 1)
+SELECT x.id, y.id FROM ones y LEFT JOIN ones x ON x.b BETWEEN y.a AND y.b AND x.id <> y.id AND y.id > 2 AND x.id % 2 = 0
+SELECT y.a, count(x.id), count(*) FROM ones x RIGHT JOIN (SELECT a, b FROM ones UNION ALL SELECT a, b FROM ones) y ON x.id > y.a AND x.id <= y.b * 3 GROUP BY 1
+SELECT r, count(p) FROM generate_series(-500, 500, 7) r LEFT JOIN generate_series(-400, 400, 3) p ON p BETWEEN r AND r + r % 20 GROUP BY r
+SELECT id FROM twos WHERE id IN (SELECT x.id FROM ones y LEFT JOIN ones x ON x.b BETWEEN y.a AND y.b)
