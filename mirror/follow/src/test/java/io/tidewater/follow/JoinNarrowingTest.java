@@ -127,7 +127,15 @@ class JoinNarrowingTest {
     }
 
     @Test
-    void aStatementThatMayStopEarlyReadsNothingAhead() {
+    void aConditionSeesNoValueOfARowThatTheFilterHides() {
+        var test = new OfFirstColour();
+        ScanRequest request = ScanRequest.of(1, List.of(ID, COLOUR), Filter.equal(COLOUR, text(0)));
+
+        assertThat(ids(scan(LARGE_CACHE, readWhole(request, test)).getFirst())).isNotEmpty();
+        assertThat(test.otherColoursSeen).hasValue(0);
+    }
+
+@Test void aStatementThatMayStopEarlyReadsNothingAhead() {
         var test = new OfFirstColour();
         ScanRequest request = ScanRequest.of(1, List.of(ID, COLOUR), Filter.TRUE)
                 .with(new ScanRequest.Use(false, () -> List.of(test)));
@@ -148,7 +156,7 @@ class JoinNarrowingTest {
     }
 
     private static final class OfFirstColour implements RowTest {
-        final AtomicInteger valuesSeen = new AtomicInteger();
+        final AtomicInteger valuesSeen = new AtomicInteger(); final AtomicInteger otherColoursSeen = new AtomicInteger();
 
         @Override
         public List<Integer> columnIds() {
@@ -158,9 +166,8 @@ class JoinNarrowingTest {
         @Override
         public int[] passing(Batch rows) {
             valuesSeen.addAndGet(rows.size());
-            return IntStream.range(0, rows.size())
-                    .filter(row -> text(0).equals(rows.columns().getFirst().value(row)))
-                    .toArray();
+            int[] passing = IntStream.range(0, rows.size())
+                    .filter(row -> text(0).equals(rows.columns().getFirst().value(row))).toArray(); otherColoursSeen.addAndGet(rows.size() - passing.length); return passing;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.scan.run;
 
+import io.tidewater.scan.Scan;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Estimates;
 import io.tidewater.scan.split.Predicate;
@@ -38,7 +39,8 @@ final class JoinFilters {
 
     void narrow(Reduction reduction, Supplier<Optional<ValueSet>> values) {
         TableScan target = scans.get(reduction.target);
-        if (!(scans.get(reduction.source) instanceof FoundScan source)) {
+        if (target instanceof FoundScan && target.estimatedRows() <= Scan.BATCH_ROWS) { return; }
+if (!(scans.get(reduction.source) instanceof FoundScan source)) {
             if (!(target instanceof FoundScan)
                     || scans.get(reduction.source).estimatedRows() < target.estimatedRows() / 2) {
                 narrowByValues(reduction, values);
@@ -87,7 +89,7 @@ final class JoinFilters {
         if (count <= FEW_VALUES) {
             return true;
         }
-        fewestValues.merge(new ScanColumn(reduction.source, reduction.sourceColumn.id()), count, Math::min);
+        
         var column = new ScanColumn(reduction.target, reduction.targetColumn.id());
         int known = fewestValues.getOrDefault(column, 0);
         fewestValues.merge(column, count, Math::min);
@@ -108,31 +110,19 @@ final class JoinFilters {
         sourceValues
                 .get()
                 .filter(values -> !(source instanceof FoundScan) || areNews(values, reduction))
-                .ifPresent(values -> {
-                    var term = new Predicate.Within(reduction.targetColumn, values);
-                    scans.set(
-                            reduction.target,
-                            switch (target) {
-                                case SplitScan unfound ->
-                                    references
-                                            .get(reduction.target)
-                                            .narrowed(
-                                                    unfound,
-                                                    term,
-                                                    source instanceof ChunkScan held ? held.tenant() : null,
-                                                    source instanceof ChunkScan held
-                                                            ? held.asParents(
-                                                                    references
-                                                                            .get(reduction.source)
-                                                                            .parts()
-                                                                            .table()
-                                                                            .schema(),
-                                                                    reduction.sourceColumn)
-                                                            : null);
-                                case RunScan stored -> stored.narrowed(term);
-                                case ChunkScan held -> held.narrowed(term);
-                                case FoundScan found -> found.narrowed(term);
-                            });
-                });
+                .ifPresent(values -> scans.set(reduction.target, narrowed(reduction, new Predicate.Within(reduction.targetColumn, values))));
     }
+
+    private TableScan narrowed(Reduction reduction, Predicate.Within term) {
+        TableReference reference = references.get(reduction.target);
+        return switch (scans.get(reduction.target)) {
+            case SplitScan unfound -> scans.get(reduction.source) instanceof ChunkScan held
+                ? reference.narrowed(unfound, term, held.tenant(), held.asParents(references.get(reduction.source).parts().table().schema(), reduction.sourceColumn))
+                : reference.narrowed(unfound, term, null, null);
+            case RunScan stored -> stored.narrowed(term);
+            case ChunkScan held -> held.narrowed(term);
+            case FoundScan found -> found.narrowed(term);
+        };
+    }
+
 }

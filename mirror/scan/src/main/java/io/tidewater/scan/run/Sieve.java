@@ -55,24 +55,35 @@ final class Sieve {
         }
     }
 
-    /** Tests each entry of a dictionary once. Rows that are null are left to the statement. */
+    /** Tests one row for each entry of a dictionary. Entries that only hidden rows have must stay untested, since a failure can show. */
     private int[] passing(Batch batch) {
         if (batch.columns().size() != 1
                 || !(batch.columns().getFirst() instanceof BytesVector strings)
                 || strings.entryCount() >= batch.size()) {
             return test.passing(batch);
         }
-        int[] accepted = new int[strings.entryCount()];
-        var entries = new BytesVector(strings.data(), strings.offsets(), null, null);
-        for (int entry : test.passing(new Batch(accepted.length, List.of(entries)))) {
-            accepted[entry] = 1;
+        int[] rowOfEntry = new int[strings.entryCount() + 1];
+        Arrays.fill(rowOfEntry, -1);
+        for (int row = 0; row < batch.size(); row++) {
+            rowOfEntry[entryOf(strings, row)] = row;
+        }
+        int[] examples = Arrays.stream(rowOfEntry).filter(row -> row >= 0).toArray();
+        int[] accepted = new int[rowOfEntry.length];
+        for (int place : test.passing(new Batch(examples.length, List.of(strings.take(examples))))) {
+            accepted[entryOf(strings, examples[place])] = 1;
         }
         int[] passing = new int[batch.size()];
         int count = 0;
         for (int row = 0; row < passing.length; row++) {
             passing[count] = row;
-            count += strings.isNull(row) ? 1 : accepted[strings.entry(row)];
+            count += accepted[entryOf(strings, row)];
         }
         return Arrays.copyOf(passing, count);
     }
+
+    /** Null counts as one more entry. */
+    private static int entryOf(BytesVector strings, int row) {
+        return strings.isNull(row) ? strings.entryCount() : strings.entry(row);
+    }
+
 }

@@ -187,13 +187,11 @@ public final class StatementScans {
 
     private boolean hasLargerTarget(TableScan source, List<Reduction> reductions) {
         return reductions.stream()
-                .anyMatch(reduction -> scans.get(reduction.target()).estimatedRows() > 2 * source.estimatedRows());
+                .map(reduction -> scans.get(reduction.target())).anyMatch(target -> !(target instanceof FoundScan) && target.estimatedRows() > 2 * source.estimatedRows());
     }
 
-    private static boolean mayShrink(TableScan scan) {
-        return scan instanceof SplitScan
-                || scan instanceof RunScan
-                || scan.estimatedRows() > (scan instanceof FoundScan ? Scan.BATCH_ROWS : FEW_ROWS);
+    /** The number of found rows may count hidden ones, so neither here nor above does it decide what becomes of another scan. */
+private static boolean mayShrink(TableScan scan) { return !(scan instanceof ChunkScan) || scan.estimatedRows() > FEW_ROWS;
     }
 
     /** Whether values of the two types are equal exactly when their physical forms are. */
