@@ -52,7 +52,7 @@ final class Admission implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
     Admission(EngineLimits limits, MemoryGuard memory) {
         this.limits = limits;
-        contention = new Contention(limits);
+        contention = new Contention(limits.heavyThreads() + limits.spareThreads(), System::nanoTime);
         // A place is held while its next thread wakes, which can take longer than the work.
         lookupGate = new Gate(limits.quickQueries());
         quickGate = new Gate(limits.quickQueries());

@@ -2,6 +2,7 @@ package io.tidewater.engine;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /** Tells whether a query has the node to itself, and so may use all its threads without delaying another. */
 final class Contention {
@@ -9,11 +10,15 @@ final class Contention {
     private static final long LINGER_NANOS = Duration.ofMillis(250).toNanos();
 
     private final int threads;
+    private final LongSupplier clock;
     private final LongAdder briefTurns = new LongAdder();
-    private volatile long sharedUntil = System.nanoTime();
+    private volatile long sharedUntil;
 
-    Contention(EngineLimits limits) {
-        threads = limits.heavyThreads() + limits.spareThreads();
+    /** @param clock in nanoseconds */
+    Contention(int threads, LongSupplier clock) {
+        this.threads = threads;
+        this.clock = clock;
+        sharedUntil = clock.getAsLong();
     }
 
     /** A turn has begun while another query works. */
@@ -21,7 +26,7 @@ final class Contention {
         if (!stage.isInHeavyLane()) {
             briefTurns.increment();
         }
-        long now = System.nanoTime();
+        long now = clock.getAsLong();
         // Seldom, since every core reads it.
         if (sharedUntil - now < LINGER_NANOS / 2) {
             sharedUntil = now + LINGER_NANOS;
@@ -34,6 +39,6 @@ final class Contention {
     }
 
     int freeThreads(int working) {
-        return working <= 1 && System.nanoTime() - sharedUntil >= 0 ? threads : 0;
+        return working <= 1 && clock.getAsLong() - sharedUntil >= 0 ? threads : 0;
     }
 }

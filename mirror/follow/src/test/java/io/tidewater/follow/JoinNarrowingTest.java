@@ -135,7 +135,8 @@ class JoinNarrowingTest {
         assertThat(test.otherColoursSeen).hasValue(0);
     }
 
-@Test void aStatementThatMayStopEarlyReadsNothingAhead() {
+    @Test
+    void aStatementThatMayStopEarlyReadsNothingAhead() {
         var test = new OfFirstColour();
         ScanRequest request = ScanRequest.of(1, List.of(ID, COLOUR), Filter.TRUE)
                 .with(new ScanRequest.Use(false, () -> List.of(test)));
@@ -156,7 +157,8 @@ class JoinNarrowingTest {
     }
 
     private static final class OfFirstColour implements RowTest {
-        final AtomicInteger valuesSeen = new AtomicInteger(); final AtomicInteger otherColoursSeen = new AtomicInteger();
+        final AtomicInteger valuesSeen = new AtomicInteger();
+        final AtomicInteger otherColoursSeen = new AtomicInteger();
 
         @Override
         public List<Integer> columnIds() {
@@ -167,7 +169,10 @@ class JoinNarrowingTest {
         public int[] passing(Batch rows) {
             valuesSeen.addAndGet(rows.size());
             int[] passing = IntStream.range(0, rows.size())
-                    .filter(row -> text(0).equals(rows.columns().getFirst().value(row))).toArray(); otherColoursSeen.addAndGet(rows.size() - passing.length); return passing;
+                    .filter(row -> text(0).equals(rows.columns().getFirst().value(row)))
+                    .toArray();
+            otherColoursSeen.addAndGet(rows.size() - passing.length);
+            return passing;
         }
     }
 

@@ -116,21 +116,28 @@ final class RangeJoins extends PlanMapper {
         List<Expr> passedDown = inner ? tests : above;
         Plan left = withCells(join.left(), join.keepsRight() ? List.of() : passedDown);
         Plan right = withCells(join.right(), join.keepsLeft() ? List.of() : passedDown);
-        if (join.type() == Source.JoinType.FULL) { return new Plan.Join(join.type(), left, right, join.on()); }
+        if (join.type() == Source.JoinType.FULL) {
+            return new Plan.Join(join.type(), left, right, join.on());
+        }
         return joined(join, tests, left, right, join.keepsRight())
                 .or(() -> joined(join, tests, right, left, join.keepsLeft()))
                 .orElseGet(() -> new Plan.Join(join.type(), left, right, join.on()));
     }
 
-    private static Optional<Plan> joined(Plan.Join join, List<Expr> tests, Plan points, Plan ranges, boolean keepsRanges) {
-        return between(tests, points, ranges).map(found -> keepsRanges ? keepingRanges(join.on(), points, ranges, found) : byCells(join, points, ranges, found, tests));
+    private static Optional<Plan> joined(
+            Plan.Join join, List<Expr> tests, Plan points, Plan ranges, boolean keepsRanges) {
+        return between(tests, points, ranges)
+                .map(found -> keepsRanges
+                        ? keepingRanges(join.on(), points, ranges, found)
+                        : byCells(join, points, ranges, found, tests));
     }
 
     /** A range may find points in only some of its cells, so the ranges are numbered and then joined to their own pairs. */
     private static Plan keepingRanges(List<Expr> on, Plan points, Plan ranges, Between between) {
         Projection number = Projection.of(Aggregate.numbering(AggregateFunction.ROW_NUMBER, List.of()));
         var numbered = new CommonTable(adding(ranges, List.of(), number));
-        Plan pairs = byCells(new Plan.Join(Source.JoinType.INNER, points, ranges, on), points, inOwnSlots(numbered), between, on);
+        Plan pairs = byCells(
+                new Plan.Join(Source.JoinType.INNER, points, ranges, on), points, inOwnSlots(numbered), between, on);
         Projection ofPair = Projection.of(number.slot());
         return new Plan.Join(
                 Source.JoinType.LEFT,

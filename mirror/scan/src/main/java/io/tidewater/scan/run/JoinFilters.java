@@ -39,8 +39,10 @@ final class JoinFilters {
 
     void narrow(Reduction reduction, Supplier<Optional<ValueSet>> values) {
         TableScan target = scans.get(reduction.target);
-        if (target instanceof FoundScan && target.estimatedRows() <= Scan.BATCH_ROWS) { return; }
-if (!(scans.get(reduction.source) instanceof FoundScan source)) {
+        if (target instanceof FoundScan && target.estimatedRows() <= Scan.BATCH_ROWS) {
+            return;
+        }
+        if (!(scans.get(reduction.source) instanceof FoundScan source)) {
             if (!(target instanceof FoundScan)
                     || scans.get(reduction.source).estimatedRows() < target.estimatedRows() / 2) {
                 narrowByValues(reduction, values);
@@ -89,7 +91,7 @@ if (!(scans.get(reduction.source) instanceof FoundScan source)) {
         if (count <= FEW_VALUES) {
             return true;
         }
-        
+
         var column = new ScanColumn(reduction.target, reduction.targetColumn.id());
         int known = fewestValues.getOrDefault(column, 0);
         fewestValues.merge(column, count, Math::min);
@@ -110,19 +112,30 @@ if (!(scans.get(reduction.source) instanceof FoundScan source)) {
         sourceValues
                 .get()
                 .filter(values -> !(source instanceof FoundScan) || areNews(values, reduction))
-                .ifPresent(values -> scans.set(reduction.target, narrowed(reduction, new Predicate.Within(reduction.targetColumn, values))));
+                .ifPresent(values -> scans.set(
+                        reduction.target, narrowed(reduction, new Predicate.Within(reduction.targetColumn, values))));
     }
 
     private TableScan narrowed(Reduction reduction, Predicate.Within term) {
         TableReference reference = references.get(reduction.target);
         return switch (scans.get(reduction.target)) {
-            case SplitScan unfound -> scans.get(reduction.source) instanceof ChunkScan held
-                ? reference.narrowed(unfound, term, held.tenant(), held.asParents(references.get(reduction.source).parts().table().schema(), reduction.sourceColumn))
-                : reference.narrowed(unfound, term, null, null);
+            case SplitScan unfound ->
+                scans.get(reduction.source) instanceof ChunkScan held
+                        ? reference.narrowed(
+                                unfound,
+                                term,
+                                held.tenant(),
+                                held.asParents(
+                                        references
+                                                .get(reduction.source)
+                                                .parts()
+                                                .table()
+                                                .schema(),
+                                        reduction.sourceColumn))
+                        : reference.narrowed(unfound, term, null, null);
             case RunScan stored -> stored.narrowed(term);
             case ChunkScan held -> held.narrowed(term);
             case FoundScan found -> found.narrowed(term);
         };
     }
-
 }

@@ -85,5 +85,4 @@ final class Sieve {
     private static int entryOf(BytesVector strings, int row) {
         return strings.isNull(row) ? strings.entryCount() : strings.entry(row);
     }
-
 }

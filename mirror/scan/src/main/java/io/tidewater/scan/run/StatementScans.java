@@ -187,11 +187,14 @@ public final class StatementScans {
 
     private boolean hasLargerTarget(TableScan source, List<Reduction> reductions) {
         return reductions.stream()
-                .map(reduction -> scans.get(reduction.target())).anyMatch(target -> !(target instanceof FoundScan) && target.estimatedRows() > 2 * source.estimatedRows());
+                .map(reduction -> scans.get(reduction.target()))
+                .anyMatch(target ->
+                        !(target instanceof FoundScan) && target.estimatedRows() > 2 * source.estimatedRows());
     }
 
     /** The number of found rows may count hidden ones, so neither here nor above does it decide what becomes of another scan. */
-private static boolean mayShrink(TableScan scan) { return !(scan instanceof ChunkScan) || scan.estimatedRows() > FEW_ROWS;
+    private static boolean mayShrink(TableScan scan) {
+        return !(scan instanceof ChunkScan) || scan.estimatedRows() > FEW_ROWS;
     }
 
     /** Whether values of the two types are equal exactly when their physical forms are. */
