@@ -103,7 +103,7 @@ public final class QueryNode implements Node {
                 peerPort,
                 QueryBackend.sessionThreads(),
                 () -> mirror.report().serving());
-        shedding = new Shedding(context, server, mirror, peers, this::ownReport);
+        shedding = new Shedding(context, server, mirror, peers, this::ownReport, warmUp::rehearsesForBusyPeer);
         peers.announce(
                 Suppliers.memoizeWithExpiration(() -> backend.asOwner().announce(report().serving()), STANDING_AGE));
         userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);

@@ -17,7 +17,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Sends a node's clients elsewhere while it is on {@link SickLeave}, and when it stops.
+ * Sends a node's clients elsewhere while it is on {@link SickLeave}, while it warms up beside a peer that serves,
+ * and when it stops.
  *
  * <ol>
  *   <li>Its health check says so, and peers and balancers give it nothing new.
@@ -38,6 +39,8 @@ public final class Shedding implements AutoCloseable {
     private final MirrorFollower mirror;
     private final QueryPeers peers;
     private final Supplier<NodeReport> otherwise;
+    private final BooleanSupplier isWarmingUp;
+    private volatile boolean refusing;
     private volatile Set<Symptom> onLeaveFor = Set.of();
     private volatile boolean stopping;
 
@@ -47,7 +50,8 @@ public final class Shedding implements AutoCloseable {
             PgServer server,
             MirrorFollower mirror,
             QueryPeers peers,
-            Supplier<NodeReport> otherwise) {
+            Supplier<NodeReport> otherwise, BooleanSupplier isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
         this.otherwise = otherwise;
         this.server = server;
         this.mirror = mirror;
@@ -75,7 +79,7 @@ public final class Shedding implements AutoCloseable {
         } else if (stopping) {
             problems.add("It is stopping.");
         }
-        return new NodeReport(own.serving() && cause.isEmpty() && !stopping, own.leader(), problems);
+        return new NodeReport(own.serving() && cause.isEmpty() && !refusing && !stopping, own.leader(), problems);
     }
 
     /** Lets running statements and transactions finish, for a while. */
@@ -88,7 +92,7 @@ public final class Shedding implements AutoCloseable {
     private void run(SickLeave leave, SymptomWatch watch) {
         long slowSinceNanos = environment.nanoTime();
         for (int ticksOnLeave = 0; !stopping; ) {
-            if (peers.connected().isEmpty() && ticksOnLeave == 0) {
+            if (peers.connected().isEmpty() && ticksOnLeave == 0 && !refusing) {
                 environment.sleep(SickLeave.TICK);
                 continue;
             }
@@ -101,18 +105,29 @@ public final class Shedding implements AutoCloseable {
             onLeaveFor = cause;
             mirror.noteSlow(!cause.isEmpty());
             ticksOnLeave = cause.isEmpty() ? 0 : ticksOnLeave + 1;
-            if (ticksOnLeave == 0) {
+            if (ticksOnLeave > TICKS_OF_NOTICE + 1) {
+                server.endTransactionsSince(slowSinceNanos);
+            }
+            if (ticksOnLeave > TICKS_OF_NOTICE) {
+                refuse(describe(cause));
+            } else if (isWarmingUp.getAsBoolean() && hasServingPeer()) {
+                refuse("it is warming up");
+            } else {
                 server.admitClients();
-            } else if (ticksOnLeave > TICKS_OF_NOTICE) {
-                if (ticksOnLeave > TICKS_OF_NOTICE + 1) {
-                    server.endTransactionsSince(slowSinceNanos);
-                }
-                server.dismissClients(new PgException(
-                                SqlState.CANNOT_CONNECT_NOW,
-                                "this query node takes no clients for now, because " + describe(cause))
-                        .withHint("Connect to another query node."));
+                refusing = false;
             }
         }
+    }
+
+    private boolean hasServingPeer() {
+        return peers.connected().stream().anyMatch(peer -> peer.standing().serving());
+    }
+
+    private void refuse(String reason) {
+        refusing = true;
+        server.dismissClients(
+                new PgException(SqlState.CANNOT_CONNECT_NOW, "this query node takes no clients for now, because " + reason)
+                        .withHint("Connect to another query node."));
     }
 
     private static String describe(Set<Symptom> symptoms) {

@@ -60,6 +60,7 @@ public final class WarmUp implements AutoCloseable {
     private final SavedWorkload saved;
     private final ScheduledExecutorService saver = Threads.scheduler("workload", 1);
     private volatile boolean alone;
+    private volatile boolean hasBusyPeer;
     private volatile boolean ended;
 
     /** Offers this node's workload to its peers, and begins with theirs once the node can answer. */
@@ -101,6 +102,10 @@ public final class WarmUp implements AutoCloseable {
         return !alone && !isOver();
     }
 
+    public boolean rehearsesForBusyPeer() {
+        return hasBusyPeer && !isOver();
+    }
+
     private boolean isOver() {
         return ended || environment.nanoTime() - startNanos > LIMIT.toNanos();
     }
@@ -116,6 +121,7 @@ public final class WarmUp implements AutoCloseable {
     private void warm(BooleanSupplier canAnswer, ThreadFactory threads) {
         List<Sample> ofPeer = peersSamples();
         alone = ofPeer.size() < Workload.MIN_SAMPLES;
+        hasBusyPeer = !alone;
         List<Sample> samples = alone ? saved.load() : ofPeer;
         if (samples.isEmpty()) {
             return;

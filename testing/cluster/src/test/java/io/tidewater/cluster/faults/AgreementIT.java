@@ -134,12 +134,13 @@ class AgreementIT {
 
         cluster.run("start", "query-2").succeeded();
 
+        assertThat(read("query-2")).containsExactly("7|" + POSITION);
         assertThat(cluster.reports())
                 .filteredOn(node -> node.name().equals("query-2"))
                 .singleElement()
                 .satisfies(node -> assertThat(
                                 node.gauges().getOrDefault("queries_total", 0).longValue())
-                        .isPositive());
+                        .isGreaterThan(1));
     }
 
     @Test
