@@ -203,6 +203,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         return agreeing.orElseThrow().keeper.roundWait();
     }
 
+    /** See {@link Storage#diskWait}. */
+    public Duration waitForDisk() {
+        return follower.storage().diskWait();
+    }
+
     /** How long a read has now been waiting for this node to follow the metalog as far as another has. */
     public Duration waitToCatchUp() {
         return follower.waitToCatchUp();

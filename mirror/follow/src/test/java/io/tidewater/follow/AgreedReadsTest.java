@@ -262,9 +262,11 @@ class AgreedReadsTest {
     void aNodeThatHasLostItsMembersSoonRefusesWithoutWaiting() {
         publish();
         MirrorFollower member = start("a", true);
+        MirrorFollower other = start("c", true);
         MirrorFollower client = start("b", false);
         assertThat(client.waitForPeers()).isZero();
         reachable.remove("a");
+        reachable.remove("c");
         for (int i = 0; i < 70; i++) {
             client.pulse();
             environment.sleep(MembershipKeeper.PULSE);
@@ -275,7 +277,7 @@ class AgreedReadsTest {
 
         assertThat(environment.nanoTime()).isEqualTo(before);
         assertThat(client.waitForPeers()).isGreaterThan(Duration.ofSeconds(1));
-        reachable.put("a", member);
+        reachable.putAll(Map.of("a", member, "c", other));
         client.pulse();
         assertThat(position(client)).isEqualTo(1);
     }

@@ -249,12 +249,15 @@ public final class MembershipKeeper {
         return !agreement.membership().isVacant() && agreement.nanosSinceAgreed() > TROUBLE.toNanos();
     }
 
-    /** How long the running round has waited. It is zero for one of two members, which cannot tell which of them is slow. */
+    /** How long the running round has waited. A wait for the only other member counts as none, since either may be the slow one. */
     public Duration roundWait() {
         return agreement
                 .stall()
-                .filter(stall -> stall.membership().members().size() != 2
-                        || !stall.membership().has(self))
+                .filter(stall -> stall.silent().isEmpty()
+                        || stall.membership().members().stream()
+                                        .filter(member -> !member.equals(self))
+                                        .count()
+                                > 1)
                 .map(stall -> PULSE.multipliedBy(stall.pulses()))
                 .orElse(Duration.ZERO);
     }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -50,7 +51,8 @@ public final class Shedding implements AutoCloseable {
             PgServer server,
             MirrorFollower mirror,
             QueryPeers peers,
-            Supplier<NodeReport> otherwise, BooleanSupplier isWarmingUp) {
+            Supplier<NodeReport> otherwise,
+            BooleanSupplier isWarmingUp) {
         this.isWarmingUp = isWarmingUp;
         this.otherwise = otherwise;
         this.server = server;
@@ -125,9 +127,9 @@ public final class Shedding implements AutoCloseable {
 
     private void refuse(String reason) {
         refusing = true;
-        server.dismissClients(
-                new PgException(SqlState.CANNOT_CONNECT_NOW, "this query node takes no clients for now, because " + reason)
-                        .withHint("Connect to another query node."));
+        server.dismissClients(new PgException(
+                        SqlState.CANNOT_CONNECT_NOW, "this query node takes no clients for now, because " + reason)
+                .withHint("Connect to another query node."));
     }
 
     private static String describe(Set<Symptom> symptoms) {

@@ -3,6 +3,7 @@ package io.tidewater.query.shed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Sets;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
@@ -92,7 +93,7 @@ final class SickLeave {
         if (!serving || !symptoms.isEmpty() || tick < sickUntil) {
             lastUnfit = tick;
         }
-        recent.add(serving || tick < sickUntil ? symptoms : Set.of());
+        recent.add(serving || tick < sickUntil ? Sets.difference(symptoms, Set.of(Symptom.SYNC)) : Set.of());
         long slow = recent.stream().filter(each -> !each.isEmpty()).count();
         if (slow >= TICKS_TO_FALL_SICK) {
             if (tick >= sickUntil) {

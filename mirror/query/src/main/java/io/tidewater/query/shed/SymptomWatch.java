@@ -68,7 +68,7 @@ final class SymptomWatch {
 
     private void noteWaits(Set<Symptom> seen) {
         if (disk.waited().compareTo(LATE_DISK) > 0) {
-            seen.add(Symptom.DISK);
+            seen.add(mirror.waitForDisk().compareTo(LATE_DISK) > 0 ? Symptom.DISK : Symptom.SYNC);
         }
         if (mirror.waitForPeers().compareTo(LATE_READ) > 0) {
             seen.add(Symptom.NETWORK);

@@ -80,6 +80,18 @@ class SickLeaveTest {
     }
 
     @Test
+    void aBusyDiskSendsNoClientsAwayAndTakesNoneEither() {
+        Node node = start(2);
+        node.slow = true;
+        node.symptom = Symptom.SYNC;
+        assertThat(onLeaveWithin(50)).isEmpty();
+
+        nodes.getLast().slow = true;
+
+        assertThat(onLeaveWithin(50)).isEmpty();
+    }
+
+    @Test
     void aSlowStartIsNoSickness() {
         Node node = start(2);
         node.slow = true;
@@ -129,7 +141,7 @@ class SickLeaveTest {
         for (int i = 0; i < ticks; i++) {
             for (Node node : nodes) {
                 if (!node.leave
-                        .tick(node.slow ? Set.of(Symptom.DISK) : Set.of(), node.serving)
+                        .tick(node.slow ? Set.of(node.symptom) : Set.of(), node.serving)
                         .isEmpty()) {
                     onLeave.add(node);
                 }
@@ -145,6 +157,7 @@ class SickLeaveTest {
         @Nullable
         Function<IncomingCall, byte[]> handler;
 
+        Symptom symptom = Symptom.DISK;
         boolean slow;
         boolean serving = true;
         boolean answers = true;

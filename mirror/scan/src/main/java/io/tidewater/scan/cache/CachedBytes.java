@@ -97,7 +97,7 @@ public final class CachedBytes implements FileBytes {
         for (Piece piece : needed) {
             int start = Math.max(from, piece.range.from());
             int count = Math.min(from + length, piece.range.to()) - start;
-            if (!load(piece).copyTo(start - piece.range.from(), bytes, start - from, count)) {
+            if (!storage.copy(load(piece), start - piece.range.from(), bytes, start - from, count)) {
                 piece.slot.clear();
                 System.arraycopy(
                         Waits.forStore(() -> fetch(new ByteRange(start, start + count))),

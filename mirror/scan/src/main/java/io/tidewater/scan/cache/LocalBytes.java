@@ -13,10 +13,12 @@ public final class LocalBytes implements ByteSource {
         }
     }
 
+    private final Storage storage;
     private final BoundedCache.Slot<Block> slot;
 
-    LocalBytes(BoundedCache disk, Block block) {
-        slot = disk.newShelteredSlot(() -> true);
+    LocalBytes(Storage storage, Block block) {
+        this.storage = storage;
+        slot = storage.disk().newShelteredSlot(() -> true);
         slot.put(block);
     }
 
@@ -24,7 +26,7 @@ public final class LocalBytes implements ByteSource {
     public byte[] read(int offset, int length) {
         Block block = slot.getIfPresent();
         byte[] bytes = new byte[length];
-        if (block == null || !block.copyTo(offset, bytes, 0, length)) {
+        if (block == null || !storage.copy(block, offset, bytes, 0, length)) {
             throw new Lost();
         }
         return bytes;
