@@ -47,7 +47,7 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
                 files,
                 lineage,
                 (index, some) ->
-                        new IndexRunWriter(bench, names, vectors, state, tableId, index).write(some, List.of()));
+                        new IndexRunWriter(bench, names, vectors, state, tableId, index).write(some, List.of()).run());
     }
 
     static CompactionRuns write(
@@ -56,7 +56,7 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
             int tableId,
             List<DataFile> files,
             Lineage lineage,
-            BiFunction<IndexDefinition, List<TargetFile>, IndexRunWriter.Outcome> sort) {
+            BiFunction<IndexDefinition, List<TargetFile>, Optional<IndexRun>> sort) {
         List<TargetFile> numbered = new ArrayList<>();
         files.forEach(file -> numbered.add(new TargetFile(numbered.size(), file, Deletes.NONE, lineage)));
         List<OfIndex> runs = new ArrayList<>();
@@ -66,7 +66,6 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
                 .forEach(index -> index.loads(limits)
                         .group(numbered)
                         .forEach(some -> sort.apply(index.definition(), some)
-                                .run()
                                 .ifPresent(run ->
                                         runs.add(new OfIndex(index.index().id(), run)))));
         return new CompactionRuns(tableId, files, runs);

@@ -32,7 +32,7 @@ public final class PostedJobs<T> {
     private static final Duration SILENCE = JobRunner.BEAT.multipliedBy(3);
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(30);
     private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
-    private static final int MOST_LENIENCY = 64;
+    private static final int MOST_LENIENCY = 16;
 
     private final class Posted {
         private final T job;
