@@ -9,6 +9,8 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.KeyOrder;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -47,12 +49,13 @@ class DividedMergesTest {
         var random = new SplittableRandom(seed);
         Kind kind = List.of(Kind.BIGINT, Kind.DOUBLE, Kind.TEXT, Kind.BYTEA).get(seed % 4);
         var indexed = new Column(2, "v", ColumnType.of(kind), true);
+        var time = new Column(3, "at", ColumnType.of(Kind.TIMESTAMPTZ), true);
         var table = new TableSchema(
                 1,
                 1,
                 "public",
                 "t",
-                List.of(new Column(1, "id", ColumnType.of(Kind.BIGINT), false), indexed),
+                List.of(new Column(1, "id", ColumnType.of(Kind.BIGINT), false), indexed, time),
                 List.of(1));
         var mirror = new TestMirror(
                 new Limits(
@@ -68,6 +71,9 @@ class DividedMergesTest {
                         512),
                 Duration.ofMinutes(1));
         mirror.batches.define(List.of(table));
+        if (random.nextBoolean()) {
+            mirror.duties.remove(Duty.COMPACT_TABLES);
+        }
         int firstIndexed = random.nextInt(1, 8);
         for (int round = 0; round < 12; round++) {
             long known = (long) ROWS * round;
@@ -82,9 +88,18 @@ class DividedMergesTest {
             mirror.batches.publish(
                     List.of(),
                     List.of(mirror.batches.changes(
-                            table, RowBlock.of(LongVector.of(ids), values.build()), operations)));
+                            table,
+                            RowBlock.of(
+                                    LongVector.of(ids),
+                                    values.build(),
+                                    LongVector.of(
+                                            random.longs(ids.length, 0, 1000).toArray())),
+                            operations)));
             if (round == firstIndexed) {
-                IndexRequests.send(mirror.clock, mirror.objects, IndexRequest.create(1, indexed.id(), List.of()));
+                IndexRequests.send(
+                        mirror.clock,
+                        mirror.objects,
+                        IndexRequest.create(1, indexed.id(), List.of()).orderedBy(time.id()));
             }
             mirror.round();
         }
@@ -101,6 +116,10 @@ class DividedMergesTest {
                                             row -> requireNonNull(page.column(0).value(row))))
                             .toList())
                     .isSortedAccordingTo(ValueOrder.of(indexed.type()));
+            var order = new KeyEncoding(List.of(indexed, time), List.of(indexed.id(), time.id()));
+            assertThat(mirror.pages(run.parts(), List.of(indexed, time)))
+                    .allSatisfy(
+                            page -> assertThat(KeyOrder.sort(order.keys(page))).isSorted());
         }
     }
 

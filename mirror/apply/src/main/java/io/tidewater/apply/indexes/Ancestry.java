@@ -23,7 +23,7 @@ record Ancestry(List<Step> steps) {
     record Step(TableState table, Column join, Column next) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Ancestry.class);
-private static final int MANY_MISSING = 100;
+    private static final int MANY_MISSING = 100;
 
     /** Empty if the index no longer fits the tables. */
     static Optional<Ancestry> of(MirrorState state, TableState table, IndexDefinition index) {
@@ -84,7 +84,10 @@ private static final int MANY_MISSING = 100;
             LOG.info("Some rows get no tenant for now: {}", e.getMessage());
         }
         if (links.open() >= MANY_MISSING) {
-            LOG.info("The children of {} parents that were not found in {} lie under no tenant", links.open(), steps.getFirst().table.schema().name());
+            LOG.info(
+                    "The children of {} parents that were not found in {} lie under no tenant",
+                    links.open(),
+                    steps.getFirst().table.schema().name());
         }
         if (steps.size() > 1) {
             new Ancestry(steps.subList(1, steps.size()))

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -46,8 +47,9 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
                 tableId,
                 files,
                 lineage,
-                (index, some) ->
-                        new IndexRunWriter(bench, names, vectors, state, tableId, index).write(some, List.of()).run());
+                (index, some) -> new IndexRunWriter(bench, names, vectors, state, tableId, index)
+                        .write(some, List.of())
+                        .run());
     }
 
     static CompactionRuns write(

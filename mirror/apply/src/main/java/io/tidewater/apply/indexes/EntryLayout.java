@@ -106,22 +106,22 @@ final class EntryLayout {
     }
 
     /** It leaves out most repeats among links. */
-    Iterator<RowPicks> merge(List<Iterator<RowBlock>> sorted) {
+    Iterator<KeyMerge.Merged> merge(List<Iterator<RowBlock>> sorted) {
         return Iterators.transform(
                 new KeyMerge(
                         this::keys,
                         sorted.stream()
                                 .map(blocks -> Iterators.concat(Iterators.transform(blocks, order::pieces)))
                                 .toList()),
-                merged -> sortIds.size() < columns.size() ? merged.rows() : withoutRepeats(merged));
+                merged -> sortIds.size() < columns.size() ? merged : withoutRepeats(merged));
     }
 
-    private static RowPicks withoutRepeats(KeyMerge.Merged merged) {
+    private static KeyMerge.Merged withoutRepeats(KeyMerge.Merged merged) {
         Keys keys = merged.keys();
-        return merged.rows()
-                .take(IntStream.range(0, keys.size())
-                        .filter(at -> at == 0 || keys.compare(at - 1, keys, at) != 0)
-                        .toArray());
+        int[] firsts = IntStream.range(0, keys.size())
+                .filter(at -> at == 0 || keys.compare(at - 1, keys, at) != 0)
+                .toArray();
+        return new KeyMerge.Merged(merged.rows().take(firsts), keys.take(firsts));
     }
 
     /** Only a time can be NULL, and then sorts as zero. */

@@ -53,11 +53,19 @@ public final class IndexLane {
 
     /** Indexes the files of a large compaction. That may outlast the parents' files, so each load takes the newest state. */
     public CompactionRuns cover(int tableId, List<DataFile> files, Lineage lineage, Supplier<String> names) {
-        return CompactionRuns.write(bench.limits(), state.get(), tableId, files, lineage, (index, some) -> turn.take(() -> {
-            MirrorState now = state.get();
-            return PlacedIndex.find(now, tableId, index.id())
-                    .filter(current -> current.fits(now))
-                    .flatMap(_ -> new IndexRunWriter(bench, names, vectors, now, tableId, index).sort(some, bench.limits().loadBytes(), threads).run());
-        }));
+        return CompactionRuns.write(
+                bench.limits(),
+                state.get(),
+                tableId,
+                files,
+                lineage,
+                (index, some) -> turn.take(() -> {
+                    MirrorState now = state.get();
+                    return PlacedIndex.find(now, tableId, index.id())
+                            .filter(current -> current.fits(now))
+                            .flatMap(_ -> new IndexRunWriter(bench, names, vectors, now, tableId, index)
+                                    .sort(some, bench.limits().loadBytes(), threads)
+                                    .run());
+                }));
     }
 }

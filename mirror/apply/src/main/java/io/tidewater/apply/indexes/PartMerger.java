@@ -7,6 +7,8 @@ import com.google.common.collect.Lists;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.key.Key;
+import io.tidewater.table.key.KeyMerge;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
@@ -148,8 +150,17 @@ final class PartMerger {
     }
 
     private void mergeWhile(List<Cursor> cursors, Predicate<Value> isDue, PartWriter writer) {
-        layout.merge(cursors.stream().map(cursor -> cursor.takeWhile(isDue)).toList())
-                .forEachRemaining(writer::add);
+        Iterator<KeyMerge.Merged> merged = layout.merge(
+                cursors.stream().map(cursor -> cursor.takeWhile(isDue)).toList());
+        for (Key last = new Key(new byte[0]); merged.hasNext(); ) {
+            KeyMerge.Merged next = merged.next();
+            // An input's pages of one value are in no order among themselves, but each page must be sorted.
+            if (next.keys().compare(0, last) < 0) {
+                writer.endPage();
+            }
+            writer.add(next.rows());
+            last = next.keys().key(next.keys().size() - 1);
+        }
         writer.endPage();
     }
 
