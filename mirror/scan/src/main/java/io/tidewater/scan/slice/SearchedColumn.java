@@ -203,14 +203,19 @@ final class SearchedColumn {
         idleRounds = Math.min(idleRounds + 1, Slices.MOST_IDLE_ROUNDS);
     }
 
-    /** The columns to load: all that have been used, less any that would keep the index from covering this one. */
+    /** The columns to load: all that have been used, less any that would keep the index from covering this one.
+ * Once they are most of the index's, the others come too, so that a new query does not have every tenant loaded again.
+ */
     ChunkLayout layoutFor(TableParts parts, ImmutableIntArray needed) {
-        ChunkLayout used = layout;
         TableIndex index = index(parts, needed);
         List<Integer> held = index == null ? List.of() : index.definition().heldColumnIds();
-        return held.containsAll(needed.asList()) && !held.containsAll(used.ids().asList())
-                ? new ChunkLayout(table.schema(), id -> used.holds(id) && held.contains(id))
-                : used;
+        if (used().length() < held.size() && 3 * used().length() > 2 * held.size()) {
+            noteUsed(ImmutableIntArray.copyOf(held));
+            }
+ChunkLayout all = layout;
+        return held.containsAll(needed.asList()) && !held.containsAll(all.ids().asList())
+                ? new ChunkLayout(table.schema(), id -> all.holds(id) && held.contains(id))
+                : all;
     }
 
     /** Of the table's indexes on the column, the one that best covers its rows and these columns, under the tenants that are searched. */
