@@ -31,7 +31,14 @@ class ShortcutMemoryTest {
     private static final int ROWS = 3000;
     private static final int BODY_BYTES = 2000;
 
-    private record Outcome(int rows, long heldBytes, boolean indexed) {}
+    private enum Way {
+        SCANNED,
+        STREAMED,
+        GATHERED,
+        SLICED
+    }
+
+    private record Outcome(int rows, long heldBytes, Way way) {}
 
     private final SeededEnvironment environment = new SeededEnvironment(1);
     private final WrittenMirror written = new WrittenMirror(environment);
@@ -90,21 +97,21 @@ class ShortcutMemoryTest {
         indexKinds();
         ScanRequest ofKind = ScanRequest.of(1, List.of(BODY), Filter.equal(KIND, new Value.OfLong(1)));
 
-        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, false));
-        assertThat(last(100 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, true));
-        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, true));
+        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.STREAMED));
+        assertThat(last(100 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.SLICED));
+        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.SLICED));
     }
 
     @Test
-    void aCoveringIndexIsReadOnlyIfThereIsRoomForItsEntries() {
+    void aCoveringIndexIsStreamedUnlessThereIsRoomForItsEntries() {
         indexKinds();
         ScanRequest ofKind = ScanRequest.of(1, List.of(BODY), Filter.below(KIND, new Value.OfLong(1), false));
 
         Outcome indexed = last(100 << 20, ofKind);
 
-        assertThat(indexed.indexed).isTrue();
+        assertThat(indexed.way).isEqualTo(Way.GATHERED);
         assertThat(indexed.heldBytes).isGreaterThan(1000L * BODY_BYTES);
-        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(indexed.rows, 0, false));
+        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(indexed.rows, 0, Way.STREAMED));
     }
 
     @Test
@@ -133,7 +140,12 @@ class ShortcutMemoryTest {
                 return new Outcome(
                         Scans.rows(scan).size(),
                         Work.heldBytes(),
-                        scan.counts().index().isPresent());
+                        scan.counts()
+                                .index()
+                                .map(index -> index.contains("slice")
+                                        ? Way.SLICED
+                                        : scan.isExact() ? Way.GATHERED : Way.STREAMED)
+                                .orElse(Way.SCANNED));
             });
         }
     }

@@ -57,7 +57,8 @@ final class IndexChoice {
         return condition.values().listed() > 0 && condition.values().listed() <= MOST_LISTED;
     }
 
-    /** The split's rows, if an index finds them for less than a scan would. Its slices are whole, and are all that may match.
+    /**
+     * The split's rows, if an index finds them for less than a scan would. Its slices are whole, and are all that may match.
      *
      * @param parents for a condition, whose keys it lists, if that is known
      */
@@ -71,7 +72,7 @@ final class IndexChoice {
                 || rows == 0
                 || (table.indexes().isEmpty() && rows < WORTH_AN_INDEX)
                 || !(split.filter() instanceof Predicate.All(List<Predicate> terms))
-                || keys <= KeyPrefetcher.MAX_KEYS) {
+                || (keys <= KeyPrefetcher.MAX_KEYS && !areOldKeysOfOneTenant(split, reference, parents))) {
             return Optional.empty();
         }
         // Files are sorted by key, so a search for many keys gains only from the index that has them together.
@@ -155,7 +156,8 @@ final class IndexChoice {
                 .orElse(keys.column());
         if (!schema.keyColumnIds().equals(List.of(keys.column().id()))
                 || own.id() == keys.column().id()
-                || keys.values().listed() <= KeyPrefetcher.MAX_KEYS
+                || keys.values().listed() <= 0
+                || (keys.values().listed() <= KeyPrefetcher.MAX_KEYS && isInRecentFiles(split, reference))
                 || !StatementScans.compareAlike(own.type(), tenant.column().type())) {
             return Optional.empty();
         }
@@ -202,6 +204,15 @@ final class IndexChoice {
                 && table.indexes().values().stream()
                         .anyMatch(index -> index.definition().columnId() == columnId
                                 && index.definition().isChild());
+    }
+
+    private static boolean areOldKeysOfOneTenant(
+            Split split, TableReference reference, Function<Predicate.Within, @Nullable Parents> parents) {
+        return reference.tenantColumnId().isPresent()
+                && split.filter()
+                        .conditions()
+                        .anyMatch(term -> term instanceof Predicate.Within keys && parents.apply(keys) != null)
+                && !isInRecentFiles(split, reference);
     }
 
     private static boolean isInRecentFiles(Split split, TableReference reference) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -143,6 +144,13 @@ final class RunScan implements TableScan {
         private final Pass others = rest.get().open();
         private final RowsByFile given = new RowsByFile();
         private final Set<String> damaged = new LinkedHashSet<>();
+        /** What a cursor holds of the page that it is in. */
+        private final long pageBytes = entries.pages().stream()
+                .mapToLong(page -> page.bounds().file().groupBytes())
+                .max()
+                .orElse(0);
+
+        private final AtomicInteger openCursors = new AtomicInteger();
         private int pagesBeingRead;
 
         @Override
@@ -152,7 +160,7 @@ final class RunScan implements TableScan {
 
         @Override
         public long heldBytes() {
-            return pages.heldBytes() + others.heldBytes() + given.retainedBytes();
+            return pages.heldBytes() + others.heldBytes() + given.retainedBytes() + openCursors.get() * pageBytes;
         }
 
         @Override
@@ -162,6 +170,7 @@ final class RunScan implements TableScan {
 
         @Override
         public Cursor cursor(int maxRows) {
+            openCursors.incrementAndGet();
             Function<PageEntries, LiveEntries> selector = entries.selector();
             List<Supplier<Iterator<Batch>>> stages =
                     List.of(() -> until(() -> nextPage(selector)), this::recover, () -> until(others.cursor(maxRows)));
@@ -197,6 +206,7 @@ final class RunScan implements TableScan {
 
         /** For a cursor that has found no page left. */
         private synchronized Iterator<Batch> recover() {
+            openCursors.decrementAndGet();
             if (pagesBeingRead > 0 || damaged.isEmpty()) {
                 return Collections.emptyIterator();
             }

@@ -145,10 +145,7 @@ public final class StatementScans {
             if (open.isEmpty()) {
                 return;
             }
-            int source = Collections.min(
-                            open,
-                            Comparator.comparingLong(
-                                    it -> scans.get(it.source()).estimatedRows()))
+            int source = Collections.min(open, Comparator.comparingLong(it -> weightOf(it.source())))
                     .source();
             List<Reduction> useful = new ArrayList<>();
             open.removeIf(reduction -> reduction.source() == source && useful.add(reduction));
@@ -187,9 +184,17 @@ public final class StatementScans {
 
     private boolean hasLargerTarget(TableScan source, List<Reduction> reductions) {
         return reductions.stream()
-                .map(reduction -> scans.get(reduction.target()))
-                .anyMatch(target ->
-                        !(target instanceof FoundScan) && target.estimatedRows() > 2 * source.estimatedRows());
+                .anyMatch(reduction -> !(scans.get(reduction.target()) instanceof FoundScan)
+                        && weightOf(reduction.target()) > 2 * source.estimatedRows());
+    }
+
+    /** A large tenant's children are found by their parents, however few of all tenants' rows their own filter would leave. */
+    private long weightOf(int index) {
+        return scans.get(index) instanceof SplitScan unfound
+                        && references.get(index).tenantColumnId().isPresent()
+                        && scans.stream().anyMatch(scan -> scan instanceof RunScan || scan instanceof ChunkScan)
+                ? unfound.rowsRead()
+                : scans.get(index).estimatedRows();
     }
 
     /** The number of found rows may count hidden ones, so neither here nor above does it decide what becomes of another scan. */

@@ -115,7 +115,8 @@ record TableReference(
     TableScan narrowed(
             SplitScan scan, Predicate.Within values, ChunkScan.@Nullable Tenant tenant, @Nullable Parents parents) {
         SplitScan narrowed = scan.narrowed(values);
-        boolean mayGain = values.values().listed() > 0 && scan.estimatedRows() > ParquetWriter.ROW_GROUP_ROWS;
+        boolean mayGain = values.values().listed() > 0
+                && (tenant == null ? scan.estimatedRows() : scan.rowsRead()) > ParquetWriter.ROW_GROUP_ROWS;
         Optional<TableScan> indexed = mayGain
                 ? IndexChoice.read(narrowed.split(), this, term -> term.equals(values) ? parents : null)
                 : Optional.empty();

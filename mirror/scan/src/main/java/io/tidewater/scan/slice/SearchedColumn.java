@@ -204,15 +204,15 @@ final class SearchedColumn {
     }
 
     /** The columns to load: all that have been used, less any that would keep the index from covering this one.
- * Once they are most of the index's, the others come too, so that a new query does not have every tenant loaded again.
- */
+     * Once they are most of the index's, the others come too, so that a new query does not have every tenant loaded again.
+     */
     ChunkLayout layoutFor(TableParts parts, ImmutableIntArray needed) {
         TableIndex index = index(parts, needed);
         List<Integer> held = index == null ? List.of() : index.definition().heldColumnIds();
         if (used().length() < held.size() && 3 * used().length() > 2 * held.size()) {
             noteUsed(ImmutableIntArray.copyOf(held));
-            }
-ChunkLayout all = layout;
+        }
+        ChunkLayout all = layout;
         return held.containsAll(needed.asList()) && !held.containsAll(all.ids().asList())
                 ? new ChunkLayout(table.schema(), id -> all.holds(id) && held.contains(id))
                 : all;
