@@ -122,7 +122,7 @@ class StatementLimitsTest {
     }
 
     static Stream<String> endless() {
-        String search = "length(replace(repeat('a', 6000000)%s, repeat('a', 3000000) || 'b', ''))";
+        String search = "length(replace(repeat('a', 6000000)%s, repeat('a', 3000000) || 'ba', ''))";
         return Stream.of(
                 // In a constant, in a function that the engine calls, and in one on the heavy lane's threads.
                 "SELECT " + search.formatted(""),

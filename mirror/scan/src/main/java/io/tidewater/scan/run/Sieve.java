@@ -24,6 +24,7 @@ final class Sieve {
     private final RowTest test;
     private final List<Column> columns;
     private final AtomicInteger groupsWithoutGain = new AtomicInteger();
+    private final AtomicInteger groupsPassedBy = new AtomicInteger();
 
     Sieve(RowTest test, IntFunction<Column> table) {
         this.test = test;
@@ -32,10 +33,11 @@ final class Sieve {
 
     /** @param selection must hold only rows that the statement may see */
     void narrow(Function<Column, DecodedColumn> group, Selection selection) {
-        int idle = selection.isEmpty() ? -1 : groupsWithoutGain.getAndIncrement();
-        if (idle < 0 || (idle >= PATIENCE && idle % GROUPS_PER_TRY != 0)) {
+        if (selection.isEmpty()
+                || (groupsWithoutGain.get() >= PATIENCE && groupsPassedBy.incrementAndGet() % GROUPS_PER_TRY != 0)) {
             return;
         }
+
         int[] rows = selection.rows();
         int[] passing = passing(new Batch(
                 rows.length,
@@ -52,6 +54,8 @@ final class Sieve {
         selection.retain(kept);
         if (2 * passing.length <= rows.length) {
             groupsWithoutGain.set(0);
+        } else {
+            groupsWithoutGain.incrementAndGet();
         }
     }
 
