@@ -23,6 +23,7 @@ public final class OwnTenants implements AutoCloseable {
     private final ThisNode self;
     private final QueryPeers peers;
     private final Division division;
+    private final Supplier<Optional<Snapshot>> latest;
     private final Environment environment;
     private final TenantLoads loads;
     private final Handovers handovers;
@@ -38,6 +39,7 @@ public final class OwnTenants implements AutoCloseable {
         this.self = self;
         this.peers = peers;
         this.division = division;
+        this.latest = latest;
         environment = context.environment();
         loads = new TenantLoads(
                 column -> latest.get()
@@ -70,7 +72,10 @@ public final class OwnTenants implements AutoCloseable {
                 handovers.takeOver();
             }
             return division.busiestColumn()
-                    .filter(column -> preloader.step(column, self.withServing(peers)))
+                    .filter(column -> preloader.step(
+                            column,
+                            self.withServing(peers),
+                            latest.get().map(BuiltIndex::allIn).orElse(Set.of())))
                     .isPresent();
         } catch (RuntimeException e) {
             LOG.debug("Cannot load tenants ahead, so their queries will", e);

@@ -5,7 +5,9 @@ import io.tidewater.query.owner.TenantColumns.ColumnId;
 import io.tidewater.query.owner.TenantLoads.Tenant;
 import io.tidewater.table.schema.Value;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class Preloader {
     private final String self;
     private final TenantLoads loads;
     private final Environment environment;
+    private final Set<BuiltIndex> seen = new HashSet<>();
     private volatile List<Tenant> left = List.of();
     private List<Value> all = List.of();
     private @Nullable Pass pass;
@@ -47,10 +50,12 @@ final class Preloader {
      * Loads a few, and returns whether more are due.
      *
      * @param nodes those that serve
+     * @param built the indexes that cover their tables. One that is new brings a table or columns that earlier passes left out.
      */
-    boolean step(ColumnId column, List<String> nodes) {
+    boolean step(ColumnId column, List<String> nodes, Set<BuiltIndex> built) {
         var wanted = new Pass(column, nodes);
-        boolean isDue = pass == null
+        boolean isDue = seen.addAll(built)
+                || pass == null
                 || !pass.column.equals(column)
                 || (left.isEmpty() && environment.nanoTime() - dueNanos >= 0);
         if (isDue) {

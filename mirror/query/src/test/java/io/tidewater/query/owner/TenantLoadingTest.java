@@ -33,6 +33,7 @@ class TenantLoadingTest {
     private final Map<Value, Integer> shareWhenLoaded = new ConcurrentHashMap<>();
     private final TenantLoads loads = new TenantLoads(_ -> new ScriptedTenants(), new Metrics(clock));
     private final Preloader preloader = new Preloader("query-1", loads, clock);
+    private Set<BuiltIndex> built = Set.of();
     private volatile int room = Integer.MAX_VALUE;
 
     @AfterEach
@@ -75,8 +76,19 @@ class TenantLoadingTest {
         assertThat(shareWhenLoaded.keySet()).isEqualTo(ranked(8, 1));
     }
 
+    @Test
+    void allAreLoadedAgainOnlyWhenAnotherIndexHasBeenBuilt() {
+        preloadAmong(4);
+        shareWhenLoaded.clear();
+        preloadAmong(4);
+        assertThat(shareWhenLoaded).isEmpty();
+        built = Set.of(new BuiltIndex(2, 7, 1));
+        preloadAmong(4);
+        assertThat(shareWhenLoaded.keySet()).isEqualTo(ranked(4, 0));
+    }
+
     private void preloadAmong(int nodes) {
-        while (preloader.step(COLUMN, names(nodes))) {
+        while (preloader.step(COLUMN, names(nodes), built)) {
             assertThat(preloader.tenantsLeft()).isPositive();
         }
     }

@@ -1,0 +1,21 @@
+package io.tidewater.query.owner;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.tidewater.scan.snapshot.Snapshot;
+import java.util.Set;
+
+/** An index that covers enough of its table for tenants to be loaded from it. */
+record BuiltIndex(int table, long id, int column) {
+    private static final double LEAST_COVERAGE = 0.95;
+
+    static Set<BuiltIndex> allIn(Snapshot snapshot) {
+        return snapshot.tables().stream()
+                .flatMap(schema -> snapshot.target(schema.id()).stream())
+                .flatMap(table -> table.indexes().values().stream()
+                        .filter(index -> index.liveRows(table) >= LEAST_COVERAGE * table.liveRows())
+                        .map(index -> new BuiltIndex(
+                                table.id(), index.id(), index.definition().columnId())))
+                .collect(toSet());
+    }
+}
