@@ -16,6 +16,7 @@ public final class IndexDemand {
     private static final long WINDOW_NANOS = Duration.ofHours(1).toNanos();
     private static final long REPEAT_NANOS = Duration.ofMinutes(1).toNanos();
     private static final int MOST_TRACKED = 1000;
+    private static final long LARGE_TABLE_ROWS = 64_000_000;
 
     /** Four times what a scan of history takes. */
     private static final long PAUSE_NANOS_PER_ROW = 80;
@@ -28,6 +29,7 @@ public final class IndexDemand {
         boolean fresh;
         long notedNanos;
         long dueNanos;
+        long firstNanos;
     }
 
     private final Environment environment;
@@ -44,15 +46,23 @@ public final class IndexDemand {
 
     /** A query would have gained from this. */
     public void note(IndexRequest request) {
-        add(request, 1);
+        add(request, 1, 0);
     }
 
     /** This is worth asking for even if it does not recur. */
     public void insist(IndexRequest request) {
-        add(request, RECURRING);
+        add(request, RECURRING, 0);
     }
 
-    private synchronized void add(IndexRequest request, int weight) {
+    /**
+     * Searches for only a few values would have gained from this. A tenant's other filters look the same until the node has
+     * seen many tenants, so a large table is indexed only if they go on for a minute.
+     */
+    public void noteForFewValues(IndexRequest request, long tableRows, boolean hasRecurred) {
+        add(request, hasRecurred ? RECURRING : 1, tableRows > LARGE_TABLE_ROWS ? REPEAT_NANOS : 0);
+    }
+
+    private synchronized void add(IndexRequest request, int weight, long leastAgeNanos) {
         long now = environment.nanoTime();
         Tally tally = tallies.get(request);
         if (tally == null) {
@@ -61,10 +71,11 @@ public final class IndexDemand {
             }
             tally = new Tally();
             tally.dueNanos = now;
+            tally.firstNanos = now;
             tallies.put(request, tally);
         }
         tally.count = Math.min(RECURRING, tally.count + weight);
-        tally.fresh = true;
+        tally.fresh |= now - tally.firstNanos >= leastAgeNanos;
         tally.notedNanos = now;
     }
 

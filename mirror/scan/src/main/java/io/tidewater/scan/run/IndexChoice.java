@@ -141,8 +141,13 @@ final class IndexChoice {
                     .filter(IndexChoice::isSearch)
                     .filter(condition -> lookups.stream()
                             .noneMatch(lookup -> lookup.condition.column().equals(condition.column())))
-                    .forEach(condition -> demand.note(IndexRequest.want(
-                            table.id(), condition.column().id(), layout.ids().asList())));
+                    .forEach(condition -> demand.noteForFewValues(
+                            IndexRequest.want(
+                                    table.id(),
+                                    condition.column().id(),
+                                    layout.ids().asList()),
+                            rows,
+                            false));
         }
         return Optional.empty();
     }

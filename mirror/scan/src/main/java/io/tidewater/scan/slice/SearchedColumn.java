@@ -323,7 +323,11 @@ final class SearchedColumn {
                 && !(leadsKey && way.isEmpty())
                 && table.rows(parts) >= WORTH_AN_INDEX
                 && (index == null || !fulfils(index.definition(), request))) {
-            demand.insist(request);
+            if (index == null && way.isEmpty() && !namesManyValues()) {
+                demand.noteForFewValues(request, table.rows(parts), true);
+            } else {
+                demand.insist(request);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.scan.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.Cancellation;
+import io.tidewater.table.index.IndexRequest;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,21 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IndexDemandTest {
+    @Test
+    void aLargeTableIsIndexedForFewValuesOnlyIfTheirSearchesLast() {
+        var time = new SeededEnvironment(1);
+        var wants = new IndexDemand(time);
+        IndexRequest small = IndexRequest.want(1, 2, List.of());
+        IndexRequest large = IndexRequest.want(2, 2, List.of());
+        wants.noteForFewValues(small, 1_000_000, true);
+        wants.noteForFewValues(large, 1_000_000_000, true);
+        assertThat(wants.takeDue()).containsExactly(small);
+        time.sleep(Duration.ofMinutes(1));
+        assertThat(wants.takeDue()).isEmpty();
+        wants.noteForFewValues(large, 1_000_000_000, false);
+        assertThat(wants.takeDue()).containsExactly(large);
+    }
+
     @Test
     void scansThatAnIndexWillReplaceWaitForOneTurnAtMost() {
         var clock = new SeededEnvironment(1);
