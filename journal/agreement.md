@@ -1,5 +1,7 @@
 # Agreement among query nodes
 
+Larger clusters have since moved to [three members of five](three-of-five.md).
+
 ## The problem
 
 With [pins](pins.md) a read still waited for one GET: 23 ms at the median and 50 at the 99th percentile, for queries that take a few. Each node sent about 500 a second, so ten nodes
