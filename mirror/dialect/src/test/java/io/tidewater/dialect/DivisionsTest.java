@@ -19,7 +19,7 @@ class DivisionsTest {
             SELECT count(*) FROM a JOIN b USING (id)                                                        | a b | ''
             SELECT count(*) FROM a LEFT JOIN b USING (id)                                                   | a   | ''
             SELECT count(*) FROM a FULL JOIN b USING (id)                                                   | ''  | ''
-            SELECT count(*) FROM a WHERE id NOT IN (SELECT owner FROM b)                                    | a   | ''
+            SELECT count(*) FROM a WHERE id NOT IN (SELECT owner FROM b)                                    | a b | ''
             SELECT * FROM a ORDER BY amount + 1 LIMIT 5                                                     | a   | ''
             SELECT * FROM a ORDER BY amount                                                                 | ''  | ''
             SELECT * FROM a LIMIT 5                                                                         | ''  | ''

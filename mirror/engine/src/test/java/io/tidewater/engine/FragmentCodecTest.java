@@ -35,14 +35,16 @@ class FragmentCodecTest {
             new Fragment.Terms(
                     new Fragment.ReadPoint("live", new Stamp(1, 2, 3)),
                     List.of(
-                            new ScanRequest(
-                                    7,
-                                    false,
-                                    List.of(1),
-                                    FILTER,
-                                    new TopN(1, true, false, 5),
-                                    List.of(new SemiJoin(1, 1, 2))),
-                            ScanRequest.of(8, List.of(), Filter.TRUE)),
+                            new Fragment.Input(
+                                    new ScanRequest(
+                                            7,
+                                            false,
+                                            List.of(1),
+                                            FILTER,
+                                            new TopN(1, true, false, 5),
+                                            List.of(new SemiJoin(1, 1, 2))),
+                                    List.of()),
+                            new Fragment.Input(ScanRequest.of(8, List.of(), Filter.TRUE), List.of())),
                     new Tenant("alice", Map.of("app.tenant", "5")),
                     true,
                     1 << 20));

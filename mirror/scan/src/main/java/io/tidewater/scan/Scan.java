@@ -28,6 +28,11 @@ public interface Scan {
         return 0;
     }
 
+    /** Whether it is large only until an index has been built, and takes turns with others meanwhile. */
+    default boolean awaitsIndex() {
+        return false;
+    }
+
     /** What was read and skipped so far. */
     ScanCounts counts();
 

@@ -26,12 +26,23 @@ record Cut(Plan step, Plan.Select part, PartialRows rows, UnaryOperator<Plan> me
 
     /** Each part gives whole groups. */
     static Cut ofGroups(Plan.Grouping grouping) {
+        return gathered(grouping, grouping);
+    }
+
+    /** Each part gives each of its rows once. */
+    static Cut ofSet(Plan.Select values) {
+        List<Projection> keys =
+                values.slots().stream().map(slot -> new Projection(slot, slot)).toList();
+        return gathered(values, new Plan.Grouping(values, List.of(), keys, List.of(values.slots()), List.of()));
+    }
+
+    private static Cut gathered(Plan step, Plan.Grouping grouping) {
         var rows = new PartialRows();
         List<Projection> outputs = grouping.slots().stream()
                 .map(slot -> new Projection(slot, rows.carry(slot)))
                 .toList();
         return new Cut(
-                grouping,
+                step,
                 Plan.Select.of(grouping, List.of(), List.of()),
                 rows,
                 all -> Plan.Select.of(all, List.of(), outputs));

@@ -108,6 +108,7 @@ public final class Divisions {
                 .anyMatch(part -> part instanceof Expr.Hosted call && CatalogFunction.ACTING.contains(call.function()));
         if (!acts && query.commonTables().stream().noneMatch(CommonTable::isRecursive)) {
             Steps.of(query).forEach(this::divided);
+            Steps.readAsSets(query).forEach(values -> divided(values).forEach(way -> offer(way, Cut.ofSet(values))));
         }
         return found.reversed().stream().limit(MOST).toList();
     }

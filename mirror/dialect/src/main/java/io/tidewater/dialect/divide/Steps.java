@@ -8,7 +8,9 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What dividing a plan must know of its steps. */
@@ -35,6 +37,21 @@ final class Steps {
         return Stream.concat(sides, subqueries)
                 .flatMap(other -> of(other).stream())
                 .toList();
+    }
+
+    /** The subqueries of IN and ANY that stand nowhere else, so that it does not matter how often they have a row. */
+    static List<Plan.Select> readAsSets(Plan query) {
+        List<Plan> steps = of(query);
+        Set<Plan> counted = Sets.newIdentityHashSet();
+        steps.forEach(step -> counted.addAll(step.inputs()));
+        Map<Boolean, List<Plan.Select>> asSet = parts(steps)
+                .filter(Expr.Subquery.class::isInstance)
+                .map(Expr.Subquery.class::cast)
+                .collect(Collectors.partitioningBy(
+                        subquery -> subquery.form() == Expr.Subquery.Form.ANY,
+                        Collectors.mapping(Expr.Subquery::query, Collectors.toList())));
+        counted.addAll(asSet.getOrDefault(false, List.of()));
+        return asSet.getOrDefault(true, List.of()).stream().filter(counted::add).toList();
     }
 
     static Stream<Expr> parts(List<Plan> steps) {

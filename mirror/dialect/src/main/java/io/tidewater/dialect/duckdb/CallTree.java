@@ -2,8 +2,8 @@ package io.tidewater.dialect.duckdb;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Streams;
 import io.tidewater.dialect.function.FunctionTable;
+import io.tidewater.dialect.function.OperationNames;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -16,11 +16,8 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.table.schema.ColumnType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -51,12 +48,6 @@ public record CallTree(Expr root, List<Expr> leaves) {
     private static final String VARYING = "row";
     private static final String UNIFORM = "all";
     private static final Set<Operation> CASTS = Set.of(Core.CONVERT, Core.WIDEN, Core.RELABEL);
-
-    private static final Map<String, Operation> OPERATIONS = Streams.concat(
-                    FunctionTable.operations().stream(),
-                    Arrays.stream(Comparison.values()).map(Comparison::operation),
-                    Stream.of(Core.CONVERT, Core.RELABEL))
-            .collect(Collectors.toUnmodifiableMap(Operation::name, operation -> operation));
 
     /** The types in which DuckDB takes results. */
     public static List<SqlType> results() {
@@ -99,7 +90,7 @@ public record CallTree(Expr root, List<Expr> leaves) {
         while (arguments.size() < number) {
             arguments.add(parse(words, leaves));
         }
-        return Call.of(Objects.requireNonNull(OPERATIONS.get(name), name), type, arguments);
+        return Call.of(OperationNames.named(name), type, arguments);
     }
 
     /**

@@ -4,7 +4,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
 import io.tidewater.base.Work;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.QueryPeers;
@@ -16,13 +18,14 @@ import io.tidewater.engine.RunningQuery;
 import io.tidewater.engine.spread.Fragment.ReadPoint;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceZones;
 import io.tidewater.table.vector.ColumnVector;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,11 @@ public final class Fragments {
             FragmentCodec::encode,
             reply -> FragmentCodec.decodeRows(reply).orElseThrow(PartsTooLarge::new));
 
+    /** Asks a node to keep a snapshot for a long query, whose parts may come when it has long moved on. */
+    private static final CallKind HOLD = new CallKind(18, CallKind.Traffic.BRIEF);
+
+    private static final int MOST_HELD = 256;
+
     /** A result is on the heap as batches, in a buffer that doubles, and as a message. */
     private static final int COPIES_WHILE_SENT = 4;
 
@@ -43,13 +51,7 @@ public final class Fragments {
     private final BiFunction<ReadPoint, Cancellation, Optional<Snapshot>> snapshots;
     private final Counter runs;
 
-    /** A long query's last parts come when the node has long moved on. */
-    private final Cache<ReadPoint, Snapshot> inUse = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .scheduler(Scheduler.systemScheduler())
-            .maximumSize(64)
-            .expireAfterAccess(Duration.ofMinutes(2))
-            .build();
+    private final Cache<ReadPoint, Snapshot> held;
 
     /** @param snapshots gives this node's at a position, if it has that */
     public Fragments(
@@ -62,7 +64,15 @@ public final class Fragments {
         this.peers = peers;
         this.snapshots = snapshots;
         runs = context.metrics().counter("spread_parts");
+        held = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .scheduler(Scheduler.systemScheduler())
+                .softValues()
+                .maximumSize(MOST_HELD)
+                .expireAfterWrite(context.get(Settings.TABLES_RETENTION))
+                .build();
         Crew.answer(peers, CALLS.kind(), this::answer);
+        Crew.answer(peers, HOLD, this::hold);
     }
 
     /** How many take parts now, with this one. */
@@ -84,14 +94,23 @@ public final class Fragments {
                         .run(1, query, rows -> Work.charge(bytes(rows))).stream()
                                 .flatMap(List::stream)
                                 .toList();
-        return engine.whileSpread(query, fragments.getFirst().terms().isLong(), () -> Work.ifAffordable(all))
-                .orElseThrow(PartsTooLarge::new);
+        Fragment.Terms terms = fragments.getFirst().terms();
+        List<CompletableFuture<byte[]>> holds = Crew.working(peers).stream()
+                .filter(_ -> terms.isLong())
+                .map(peer -> peer.call(HOLD, Json.bytes(terms.at())))
+                .toList();
+        try {
+            return engine.whileSpread(query, terms.isLong(), () -> Work.ifAffordable(all))
+                    .orElseThrow(PartsTooLarge::new);
+        } finally {
+            holds.forEach(hold -> hold.cancel(false));
+        }
     }
 
     private byte[] answer(byte[] request, Cancellation unwanted) {
         return QueryEngine.work(unwanted, () -> {
             Fragment fragment = FragmentCodec.decode(request);
-            Snapshot snapshot = snapshotAt(fragment.terms(), unwanted);
+            Snapshot snapshot = snapshotAt(fragment.terms().at(), unwanted);
             // The SQL names the source's zones by their digest.
             var _ = SourceZones.of(snapshot.database());
             try {
@@ -104,20 +123,24 @@ public final class Fragments {
         });
     }
 
-    private Snapshot snapshotAt(Fragment.Terms terms, Cancellation unwanted) {
-        Snapshot found = Optional.ofNullable(inUse.getIfPresent(terms.at()))
-                .or(() -> snapshots.apply(terms.at(), unwanted))
-                .orElseThrow(() -> new IllegalStateException("This node has no snapshot at " + terms.at()));
-        if (terms.isLong()) {
-            inUse.put(terms.at(), found);
-        }
-        return found;
+    private byte[] hold(byte[] request, Cancellation unwanted) {
+        ReadPoint point = Json.parse(request, ReadPoint.class);
+        held.put(point, snapshotAt(point, unwanted));
+        return new byte[0];
+    }
+
+    private Snapshot snapshotAt(ReadPoint point, Cancellation unwanted) {
+        return Optional.ofNullable(held.getIfPresent(point))
+                .or(() -> snapshots.apply(point, unwanted))
+                .orElseThrow(() -> new IllegalStateException("This node has no snapshot at " + point));
     }
 
     private List<Batch> runHere(Fragment fragment, Snapshot snapshot, Cancellation unwanted) {
         Fragment.Terms terms = fragment.terms();
         var part = new RunningQuery(terms.tenant(), unwanted);
-        var job = new Job(fragment.call(), () -> snapshot.scan(terms.requests(), part), null);
+        List<ScanRequest> requests =
+                terms.inputs().stream().map(input -> input.withTests(part)).toList();
+        var job = new Job(fragment.call(), () -> snapshot.scan(requests, part), null);
         List<Batch> rows = new ArrayList<>();
         try (Answer answer = engine.runPart(job, part, terms.isLong())) {
             long room = terms.maxBytes();

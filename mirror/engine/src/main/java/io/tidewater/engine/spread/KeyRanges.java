@@ -2,6 +2,7 @@ package io.tidewater.engine.spread;
 
 import com.google.common.primitives.Ints;
 import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.Statistics;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
@@ -27,16 +28,17 @@ public record KeyRanges(List<Value> cuts) {
 
     private record Sample(Value value, double rows) {}
 
-    /** At most so many, with about equal shares of the rows that the split yields. It takes each file's keys to lie evenly. */
-    public static KeyRanges of(Split split, int count) {
+    /** At most so many, with about equal shares of the rows that the split yields. It takes the keys to lie evenly within each of its candidates. */
+    public static KeyRanges of(Split split, List<Statistics> candidates, int count) {
         Column key = split.table().schema().keyColumns().getFirst();
-        double total =
-                split.slices().stream().mapToDouble(slice -> rows(split, slice)).sum();
+        double total = candidates.stream()
+                .mapToDouble(candidate -> rows(split, candidate))
+                .sum();
         List<Sample> samples = new ArrayList<>();
-        for (Split.Slice slice : split.slices()) {
-            ColumnStats stats = slice.part().stats(key);
+        for (Statistics candidate : candidates) {
+            ColumnStats stats = candidate.stats(key);
             Value min = stats.min();
-            double rows = rows(split, slice);
+            double rows = rows(split, candidate);
             int taken = (int) Math.ceil(rows / total * count * SAMPLES_PER_RANGE);
             for (int i = 0; min != null && i < taken; i++) {
                 Value max = Objects.requireNonNullElse(stats.max(), min);
@@ -68,8 +70,8 @@ public record KeyRanges(List<Value> cuts) {
     }
 
     /** A row that is only tested costs something too. */
-    private static double rows(Split split, Split.Slice slice) {
-        return slice.rows() * (0.01 + split.filter().selectivity(slice.part()));
+    private static double rows(Split split, Statistics candidate) {
+        return candidate.rows() * (0.01 + split.filter().selectivity(candidate));
     }
 
     private static Value between(Value min, Value max, long steps, long outOf) {

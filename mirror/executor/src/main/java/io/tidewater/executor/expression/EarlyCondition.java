@@ -1,6 +1,9 @@
 package io.tidewater.executor.expression;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.divide.PortableExpr;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -19,8 +22,10 @@ import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.RowTest;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A statement's condition as a scan's {@link RowTest}. Where it fails, all rows pass, and the statement meets the error itself. */
@@ -42,9 +47,9 @@ public final class EarlyCondition implements RowTest {
     private final CompiledExpression condition;
     private final Cancellation cancellation;
 
-    private EarlyCondition(Plan.Scan scan, Expr condition, Cancellation cancellation) {
+    private EarlyCondition(Function<Slot, Integer> columnOf, Expr condition, Cancellation cancellation) {
         slots = condition.slots().stream().distinct().toList();
-        columnIds = slots.stream().map(slot -> scan.column(slot).id()).toList();
+        columnIds = slots.stream().map(columnOf).toList();
         this.condition = new ExpressionCompiler().compile(condition, slots::indexOf);
         this.cancellation = cancellation;
     }
@@ -71,10 +76,23 @@ public final class EarlyCondition implements RowTest {
     /** Empty if one of its operands fails. Those are computed now, since an evaluator serves one thread. */
     public static Optional<RowTest> of(Plan.Scan scan, Expr condition, Evaluator evaluator, Cancellation cancellation) {
         try {
-            return Optional.of(new EarlyCondition(scan, withConstants(condition, evaluator), cancellation));
+            return Optional.of(new EarlyCondition(
+                    slot -> scan.column(slot).id(), withConstants(condition, evaluator), cancellation));
         } catch (PgException | NotCompilable _) {
             return Optional.empty();
         }
+    }
+
+    /** The form in which another node can test it, if it has one. */
+    public static Optional<PortableExpr> portable(Plan.Scan scan, Expr condition, Evaluator evaluator) {
+        return of(scan, condition, evaluator, Cancellation.NONE)
+                .flatMap(_ -> PortableExpr.of(withConstants(condition, evaluator), scan));
+    }
+
+    public static RowTest of(PortableExpr portable, Cancellation cancellation) {
+        BiMap<Integer, Slot> slots = HashBiMap.create();
+        Expr condition = portable.toExpr(slots);
+        return new EarlyCondition(slot -> Objects.requireNonNull(slots.inverse().get(slot)), condition, cancellation);
     }
 
     private static Expr withConstants(Expr part, Evaluator evaluator) {

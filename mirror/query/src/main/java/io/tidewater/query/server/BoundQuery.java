@@ -8,13 +8,16 @@ import io.tidewater.dialect.ScanPlan;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.engine.spread.GatheredRows;
+import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.SystemScans;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.schema.Value;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +89,27 @@ final class BoundQuery {
         this.running = running;
         this.execution = execution;
         binding = plan.translation().bind(execution);
-        requests = plan.requests(binding);
+        requests = gathered.isEmpty() ? plan.requests(binding) : plan.requests(narrowedByParts());
+    }
+
+    /** The parts' rows narrow the scans that are joined to them, as the parts' own scans would have. */
+    private Binding narrowedByParts() {
+        List<ScanPlan> all = plan.translation().scans();
+        List<Binding.ScanBounds> bounds = new ArrayList<>(binding.scans());
+        for (ScanPlan scan : all) {
+            Mirrored table = plan.namespace().mirrored(scan.table());
+            for (SemiJoin join : scan.semiJoins()) {
+                GatheredRows rows = gathered.get(all.get(join.otherScan()).table());
+                Binding.ScanBounds own = bounds.get(scan.index());
+                if (table != null && rows != null && own.topN() == null) {
+                    Filter partners = rows.partnersBy(
+                            join.otherColumnId(),
+                            table.schema().column(join.columnId()).orElseThrow());
+                    bounds.set(scan.index(), new Binding.ScanBounds(Filter.and(own.filter(), partners), null));
+                }
+            }
+        }
+        return new Binding(binding.parameters(), bounds, binding.evaluator());
     }
 
     /** The same run, of a plan that was made from this one's. */

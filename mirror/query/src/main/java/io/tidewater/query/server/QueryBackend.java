@@ -61,7 +61,8 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 peers,
                 (point, unwanted) -> mirror.at(
                         Database.valueOf(point.database().toUpperCase(Locale.ROOT)), point.stamp(), unwanted));
-        var router = new Router(context, engine, maintained, spread, fragments);
+        var router = new Router(
+                context, engine, maintained, spread, new SpreadQueries(context, fragments, mirror::splitRunner));
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
         var runs = new PeerRuns(context, mirror, router, new PeerPlans(translations, users.access()), division);

@@ -257,4 +257,8 @@ final class QueryPlan {
         }
         return known;
     }
+
+    ScanUses uses() {
+        return uses.get();
+    }
 }

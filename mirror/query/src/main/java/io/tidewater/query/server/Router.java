@@ -9,7 +9,6 @@ import io.tidewater.engine.Job;
 import io.tidewater.engine.Placement;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.Spreading;
-import io.tidewater.engine.spread.Fragments;
 import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.Statement;
@@ -50,12 +49,12 @@ final class Router {
             QueryEngine engine,
             MaintainedAnswers maintained,
             SpreadScans scans,
-            Fragments fragments) {
+            SpreadQueries spread) {
         this.engine = engine;
         this.maintained = maintained;
         java = new JavaRuns(context, engine);
         totals = new SpreadTotals(context, scans, engine);
-        spread = new SpreadQueries(context, fragments);
+        this.spread = spread;
         duckDbRuns = context.metrics().counter("duckdb_runs");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
     }

@@ -36,7 +36,7 @@ record SpreadCost(double unspread, double divided, double repeated) {
 
         static ScanSize of(Scan scan) {
             ScanCounts counts = scan.counts();
-            long read = scan.isExact() ? scan.estimatedRows() : counts.rows() - counts.rowsSkipped();
+            long read = counts.rows() - counts.rowsSkipped();
             return new ScanSize((double) scan.estimatedRows(), read * (scan.sweeps() ? 1 : TEST_COST));
         }
 
@@ -65,6 +65,10 @@ record SpreadCost(double unspread, double divided, double repeated) {
             all += size.total();
         }
         return new SpreadCost(unspread, divided, all - divided);
+    }
+
+    SpreadCost plusUndivided(double work) {
+        return new SpreadCost(unspread, divided, repeated + work);
     }
 
     /** How many parts are best: one for each of some nodes, or as many for each of all. */

@@ -3,11 +3,15 @@ package io.tidewater.query.server;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.divide.Basis;
 import io.tidewater.dialect.divide.HashShare;
+import io.tidewater.dialect.pushdown.ScanUses;
 import io.tidewater.engine.spread.Fragment;
 import io.tidewater.engine.spread.KeyRanges;
+import io.tidewater.executor.expression.EarlyCondition;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.Statistics;
 import io.tidewater.table.filter.Filter;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +34,8 @@ record SpreadParts(BoundQuery query, DividedPlan plan, SpreadCost cost, int coun
     /** Estimates are rough, so within this share the order of the divisions decides. */
     private static final double MARGIN = 0.1;
 
+    private record Guide(Split split, List<Statistics> candidates, double shareOfTable) {}
+
     boolean isClearlyBetterThan(SpreadParts other) {
         return cost.saved(count, nodes) - other.cost.saved(other.count, nodes) > MARGIN * cost.unspread();
     }
@@ -43,8 +49,9 @@ record SpreadParts(BoundQuery query, DividedPlan plan, SpreadCost cost, int coun
         return "spread over %d query nodes in %d parts, %s".formatted(Math.min(nodes, count), count, plan.describe());
     }
 
-    List<Fragment> fragments() {
-        return plan.basis() instanceof Basis.Hashes ? byHashes() : byRanges();
+    /** @param candidates see {@link SplitRunner#candidates} */
+    List<Fragment> fragments(Function<Split, List<Statistics>> candidates) {
+        return plan.basis() instanceof Basis.Hashes ? byHashes() : byRanges(candidates);
     }
 
     private List<Fragment> byHashes() {
@@ -55,9 +62,9 @@ record SpreadParts(BoundQuery query, DividedPlan plan, SpreadCost cost, int coun
                 .toList();
     }
 
-    private List<Fragment> byRanges() {
+    private List<Fragment> byRanges(Function<Split, List<Statistics>> candidates) {
         BoundQuery part = query.with(plan.part());
-        KeyRanges ranges = KeyRanges.of(guide(part), count);
+        KeyRanges ranges = ranges(part, candidates);
         return IntStream.range(0, ranges.count())
                 .mapToObj(range -> fragment(part, scan -> {
                     Integer column = plan.ranged().get(scan.index());
@@ -66,8 +73,8 @@ record SpreadParts(BoundQuery query, DividedPlan plan, SpreadCost cost, int coun
                 .toList();
     }
 
-    /** The divided scan that best shows where the work lies: the largest, unless another's filter leaves it only a stretch of the keys. */
-    private Split guide(BoundQuery part) {
+    /** They follow the largest divided scan, unless another's filter leaves that only a stretch of the keys. */
+    private KeyRanges ranges(BoundQuery part, Function<Split, List<Statistics>> candidates) {
         Snapshot snapshot = query.scope().snapshot();
         List<ScanPlan> scans = plan.part().translation().scans();
         Map<Integer, Split> splits = scans.stream()
@@ -75,22 +82,29 @@ record SpreadParts(BoundQuery query, DividedPlan plan, SpreadCost cost, int coun
                 .collect(Collectors.toMap(ScanPlan::index, scan -> snapshot.plan(request(part, scan, Filter.TRUE))));
         Map.Entry<Integer, Split> largest =
                 Collections.max(splits.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(Split::rows)));
-        return scans.get(largest.getKey()).semiJoins().stream()
+        Guide own = guide(largest.getValue(), candidates);
+        Guide best = scans.get(largest.getKey()).semiJoins().stream()
                 .flatMap(join -> Stream.ofNullable(splits.get(join.otherScan())))
-                .filter(other -> 2 * shareOfTable(other) < shareOfTable(largest.getValue()))
-                .min(Comparator.comparingDouble(this::shareOfTable))
-                .orElse(largest.getValue());
+                .map(other -> guide(other, candidates))
+                .filter(other -> other.shareOfTable < (1 - MARGIN) * own.shareOfTable)
+                .min(Comparator.comparingDouble(Guide::shareOfTable))
+                .orElse(own);
+        return KeyRanges.of(best.split, best.candidates, count);
     }
 
-    private double shareOfTable(Split split) {
-        Snapshot.TableSummary table =
-                query.scope().snapshot().summary(split.table().schema().id());
-        return split.rows() / (1.0 + table.targetRows() + table.pendingRows());
+    private Guide guide(Split split, Function<Split, List<Statistics>> candidates) {
+        List<Statistics> found = candidates.apply(split);
+        long all = query.scope()
+                .snapshot()
+                .plan(ScanRequest.of(split.table().schema().id(), List.of(), Filter.TRUE))
+                .rows();
+        return new Guide(
+                split, found, found.stream().mapToDouble(Statistics::rows).sum() / Math.max(1, all));
     }
 
     private Fragment fragment(BoundQuery part, Function<ScanPlan, Filter> share) {
-        List<ScanRequest> requests = plan.part().translation().scans().stream()
-                .map(scan -> request(part, scan, share.apply(scan)))
+        List<Fragment.Input> inputs = plan.part().translation().scans().stream()
+                .map(scan -> input(part, scan, share.apply(scan)))
                 .toList();
         long maxBytes = Math.clamp(
                 (long) (RESULT_BYTES_PER_ROW * cost.divided() / count), LEAST_RESULT_BYTES, MOST_RESULT_BYTES);
@@ -100,10 +114,23 @@ record SpreadParts(BoundQuery query, DividedPlan plan, SpreadCost cost, int coun
                         new Fragment.ReadPoint(
                                 query.scope().database(),
                                 query.scope().snapshot().stamp()),
-                        requests,
+                        inputs,
                         query.running().tenant(),
                         cost.isLong(count, nodes),
                         maxBytes));
+    }
+
+    private Fragment.Input input(BoundQuery part, ScanPlan scan, Filter share) {
+        ScanUses uses = plan.part().uses();
+        return new Fragment.Input(
+                request(part, scan, share).with(ScanRequest.Use.withoutTests(uses.readsAll())),
+                uses.conditions(scan.step()).stream()
+                        .filter(EarlyCondition::isCheap)
+                        .flatMap(condition ->
+                                EarlyCondition.portable(
+                                        scan.step(), condition, part.binding().evaluator())
+                                        .stream())
+                        .toList());
     }
 
     /** It also leaves out the rows that only the rest of the query shows to be of no use. */

@@ -9,14 +9,22 @@ import io.tidewater.base.Settings;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.engine.spread.Fragments;
 import io.tidewater.query.server.SpreadCost.ScanSize;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.Statistics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** What a node knows of the queries that it spreads over the query nodes. A {@link SpreadRun} spreads one. */
 final class SpreadQueries {
-    private static final Duration MEMORY = Duration.ofMinutes(10);
+    /** An index or a change of the data may soon make a query small. */
+    private static final Duration SIZES_LAST = Duration.ofMinutes(2);
+
+    private static final Duration MISTAKES_LAST = Duration.ofMinutes(10);
     private static final int MOST_REMEMBERED = 4096;
 
     /** The runs of one plan that have about the same size. It keeps no plan alive, and a mix-up costs only time. */
@@ -27,6 +35,7 @@ final class SpreadQueries {
     }
 
     private final Fragments fragments;
+    private final Supplier<Optional<SplitRunner>> runner;
     private final long leastRows;
     private final Counter spread;
     private final Counter handedOver;
@@ -37,26 +46,34 @@ final class SpreadQueries {
             .executor(Runnable::run)
             .build(DividedPlan::allOf);
 
-    private final Cache<Runs, Map<List<Slot>, ScanSize>> sizes = recent();
-    private final Cache<Runs, Boolean> tooLarge = recent();
+    private final Cache<Runs, Map<List<Slot>, ScanSize>> sizes = recent(SIZES_LAST);
+    private final Cache<Runs, Boolean> tooLarge = recent(MISTAKES_LAST);
 
-    SpreadQueries(NodeContext context, Fragments fragments) {
+    SpreadQueries(NodeContext context, Fragments fragments, Supplier<Optional<SplitRunner>> runner) {
+        this.runner = runner;
         this.fragments = fragments;
         leastRows = context.get(Settings.QUERY_SPREAD_ROWS);
         spread = context.metrics().counter("spread_queries");
         handedOver = context.metrics().counter("spread_handovers");
     }
 
-    private static <T> Cache<Runs, T> recent() {
+    private static <T> Cache<Runs, T> recent(Duration lifetime) {
         return Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(MOST_REMEMBERED)
-                .expireAfterWrite(MEMORY)
+                .expireAfterWrite(lifetime)
                 .build();
     }
 
     Fragments fragments() {
         return fragments;
+    }
+
+    /** None while the node loads the mirror's logs again, and the query then has a single part. */
+    List<Statistics> candidates(Split split, Cancellation cancellation) {
+        return runner.get()
+                .map(loaded -> loaded.candidates(split, cancellation))
+                .orElse(List.of());
     }
 
     long leastRows() {

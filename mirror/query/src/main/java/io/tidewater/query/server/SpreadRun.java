@@ -11,6 +11,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.query.server.SpreadCost.ScanSize;
 import io.tidewater.scan.Batch;
+import io.tidewater.scan.Scan;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,7 +63,11 @@ final class SpreadRun implements Spreading {
             DividedPlan plan = parts.plan();
             try {
                 List<Batch> rows = node.fragments()
-                        .run(parts.fragments(), query.scope().snapshot(), parts.affinity(), query.running());
+                        .run(
+                                parts.fragments(split -> node.candidates(split, query.running())),
+                                query.scope().snapshot(),
+                                parts.affinity(),
+                                query.running());
                 rest = Optional.of(left.with(plan.rest(), plan.table(), new GatheredRows(plan.columns(), rows)));
             } catch (PartsTooLarge _) {
                 node.noteTooLarge(plan, query);
@@ -99,7 +104,7 @@ final class SpreadRun implements Spreading {
     /** @param plan the query's, or what is left of it */
     private Optional<SpreadParts> choose(QueryPlan plan) {
         int nodes = node.fragments().nodes();
-        if (!query.plan().isRepeatable() || (nodes == 1 && !isForced())) {
+        if (!query.plan().isRepeatable() || (nodes == 1 && !isForced()) || awaitsIndex()) {
             return Optional.empty();
         }
         double whole = plan.translation().scans().stream()
@@ -115,8 +120,14 @@ final class SpreadRun implements Spreading {
                 .reduce((best, next) -> next.isClearlyBetterThan(best) ? next : best);
     }
 
+    /** Its parts would take from the index's build the very links and store that such scans take turns for. */
+    private boolean awaitsIndex() {
+        return query.scansIfPlanned().stream().flatMap(List::stream).anyMatch(Scan::awaitsIndex);
+    }
+
     private SpreadParts parts(DividedPlan divided, int nodes) {
-        SpreadCost cost = SpreadCost.of(divided, this::inWhole, scan -> inParts(divided, scan));
+        SpreadCost cost = SpreadCost.of(divided, this::inWhole, scan -> within(divided.part(), scan))
+                .plusUndivided(growthOf(divided.rest()));
         int count = isForced() ? Math.max(nodes, LEAST_FORCED_PARTS) : cost.parts(nodes, node.leastRows());
         return new SpreadParts(query, divided, cost, count, nodes);
     }
@@ -141,14 +152,23 @@ final class SpreadRun implements Spreading {
         return sizes.get().getOrDefault(scan.step().slots(), new ScanSize(0, 0));
     }
 
-    /** A table that is left to the rest no longer narrows the scan. */
-    private ScanSize inParts(DividedPlan divided, ScanPlan scan) {
+    /** The size of a scan of the part, or of the rest. A table that has gone to the other no longer narrows it. */
+    private ScanSize within(QueryPlan piece, ScanPlan scan) {
         return query.plan()
                 .scanLike(scan)
                 .filter(ofWhole -> ofWhole.semiJoins().stream()
                         .map(join -> query.plan().translation().scans().get(join.otherScan()))
-                        .anyMatch(other -> divided.part().scanLike(other).isEmpty()))
+                        .anyMatch(other -> piece.scanLike(other).isEmpty()))
                 .map(this::byStatistics)
                 .orElseGet(() -> inWhole(scan));
+    }
+
+    /** What the scans of the rest grow by, unless the parts' rows narrow them. */
+    private double growthOf(QueryPlan rest) {
+        return rest.translation().scans().stream()
+                .filter(scan -> scan.semiJoins().stream().allMatch(join -> rest.requestIndex(join.otherScan()) >= 0))
+                .mapToDouble(scan ->
+                        Math.max(0, within(rest, scan).total() - inWhole(scan).total()))
+                .sum();
     }
 }

@@ -121,6 +121,11 @@ final class RunScan implements TableScan {
     }
 
     @Override
+    public boolean awaitsIndex() {
+        return gathering.awaitsIndex();
+    }
+
+    @Override
     public boolean sweeps() {
         return caches.indexReader().passesCaches(entries.pages()) || gathering.awaitsIndex();
     }

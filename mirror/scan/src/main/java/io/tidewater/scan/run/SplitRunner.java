@@ -7,16 +7,23 @@ import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.PartialAggregate;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
+import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.Statistics;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs splits through one process's caches. */
 public record SplitRunner(TableCaches caches) {
+    private static final int FILES_LOOKED_INTO = 16;
+
     /** The split's rows. */
     public Scan open(Split split, Cancellation cancellation) {
         int files = split.slices().size();
@@ -35,6 +42,27 @@ public record SplitRunner(TableCaches caches) {
         if (KeyPrefetcher.suits(split)) {
             new KeyPrefetcher(split, caches.view(split.table()), caches.storage()).start();
         }
+    }
+
+    /** What statistics cannot rule out of the split: whole files, and the row groups of a few large ones that its filter cuts through. */
+    public List<Statistics> candidates(Split split, Cancellation cancellation) {
+        List<Split.Slice> cut = split.slices().stream()
+                .filter(slice -> slice.rows() * FILES_LOOKED_INTO > split.rows()
+                        && split.filter().verdict(slice.part()) != Verdict.ALL)
+                .toList();
+        var listing = new GroupListing(caches.view(split.table()), cut, split::filter, null);
+        var reading = new Reading(caches.storage(), cancellation);
+        List<Statistics> found = split.slices().stream()
+                .filter(slice -> !cut.contains(slice))
+                .map(Split.Slice::part)
+                .collect(Collectors.toCollection(ArrayList::new));
+        caches.storage()
+                .environment()
+                .inParallel(
+                        IntStream.range(0, cut.size()).boxed().toList(),
+                        slice -> reading.run(() -> listing.groups(slice)))
+                .forEach(found::addAll);
+        return found;
     }
 
     /** Whether the split is too large for the caches, so that its scan will leave nothing in them. */

@@ -45,6 +45,7 @@ class SpreadIT {
             "--query-nodes=3",
             "--set=query.spread_rows=0",
             "--set=query.maintained_memory=0",
+            "--set=companion.programs=off",
             "--set=" + QueryExecutor.WITHOUT_JAVA);
 
     /** Its parts would take hours. */
@@ -110,8 +111,7 @@ class SpreadIT {
                     .map(Probe::of)
                     .forEach(queries::add);
             assertAllSame(queries, source, live);
-            // TPC-H's twentieth neither groups nor limits its rows.
-            assertThat(gauge(both, "query-1", "spread_queries_total")).isEqualTo(queries.size() - 1);
+            assertThat(gauge(both, "query-1", "spread_queries_total")).isEqualTo(queries.size());
             assertThat(gauge(both, "query-1", "spread_handovers_total")).isZero();
             assertThat(gauge(both, "query-3", "spread_parts_total")).isPositive();
         }
