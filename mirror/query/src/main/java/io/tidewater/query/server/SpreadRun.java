@@ -34,8 +34,8 @@ final class SpreadRun implements Spreading {
     /** Of a query that is spread whatever its size. */
     private static final int LEAST_FORCED_PARTS = 3;
 
-    /** The classes of SQLSTATE that the whole query would meet too: a lack of resources, a shutdown, the store and old snapshots. */
-    private static final Set<String> FINAL_ERRORS = Set.of("53", "57", "58", "72");
+    /** The classes of SQLSTATE that the whole query would meet too: a shutdown, the store and old snapshots. */
+    private static final Set<String> FINAL_ERRORS = Set.of("57", "58", "72");
 
     private final SpreadQueries node;
     private final BoundQuery query;

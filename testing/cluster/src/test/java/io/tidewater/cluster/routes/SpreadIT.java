@@ -118,11 +118,19 @@ class SpreadIT {
         try (Connection source = both.source();
                 Connection live = both.live()) {
             assertAllSame(Corpus.queries("rewrites"), source, live);
+            List<Probe> ordinary = Corpus.queries("ordinary");
+            Verdicts verdicts = compare(ordinary, source, live);
+            assertThat(verdicts.wrong()).isEmpty();
+            assertThat(verdicts.refusedQueries()).isSubsetOf(Corpus.refusedAmong(ordinary, "UTC"));
         }
     }
 
+    private static Verdicts compare(List<Probe> queries, Connection source, Connection live) {
+        return Verdicts.of(queries, probe -> Answer.of(source, probe), probe -> Answer.of(live, probe), 0);
+    }
+
     private static void assertAllSame(List<Probe> queries, Connection source, Connection live) {
-        Verdicts verdicts = Verdicts.of(queries, probe -> Answer.of(source, probe), probe -> Answer.of(live, probe), 0);
+        Verdicts verdicts = compare(queries, source, live);
         assertThat(verdicts.wrong()).isEmpty();
         assertThat(verdicts.same()).as("%s", verdicts.refused()).isEqualTo(queries.size());
     }

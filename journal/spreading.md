@@ -1,0 +1,49 @@
+# Spreading a query over the query nodes
+
+## The problem
+
+Only plain totals of one table used more than one node. Any grouping or join ran on the node that was asked, and needed all its columns in that node's cache.
+The portal's analysts and its largest tenants ask such queries, over 7 million to billions of rows, and a node gives heavy queries a quarter of its cores.
+
+## What a part is
+
+| option | for | against | |
+|---|---|---|---|
+| The statement's text and meaning, which the peer translates | The peer has the whole plan. | Every node translates and divides each new query, and all must come out alike. | Not built |
+| SQL and splits | Runs at any position. | A split knows no index, tenant run or join filter, and may not use cached masks. | Kept for plain totals, which need none of those |
+| SQL, scan requests and a position | Policies, settings and parameters are already in it. The peer's scans have all their usual means, so a large tenant is divided through its runs with no further code. | The peer must have that snapshot. | Chosen |
+
+A peer keeps snapshots for a few seconds. A long query's last parts come later than that, and so may its first, if it has queued. So it asks all peers to hold its snapshot before it queues.
+
+## Dividing
+
+The pass restricts one scan, and follows it upwards for as long as the parts' rows add up to the whole's. It needs no rules for which other tables may get the same range.
+`Pushdown` already says of each scan that its rows matter only if they have a partner in another, across outer joins, subqueries and barriers, and such a scan gets the range.
+
+- **Floats** are sent as the integer pieces that an exact sum is made of, so they are still rounded once.
+- **Errors.** A part can compute a value that the whole never would, such as the select list of a row that loses the merge. Rather than tell those apart, any error runs the query whole.
+- **A side that every part reads** must be the same in all. A `LIMIT` or `row_number()` there could break ties differently on two nodes, so it ends the division.
+- **The size of partial results** is not estimated, since files have no counts of distinct values. A part stops at 4 bytes of result for each row read. The node then tries the next division, usually by hashes, and remembers.
+
+Ranges are quantiles of the keys, and range *i* goes to node *i*. A sliding window moves the cuts slowly, so nearly all rows stay with their node from one run to the next.
+A fixed grid would also keep them there between different windows. But it needs thousands of ranges in a filter to serve both five minutes and 30 days, and fails on sparse keys. It was not built.
+
+The first version took quantiles from files' bounds. In a lived-in history one file held the last 15 minutes' 813,000 shipments, so a window of five minutes lay within one range of three. The cuts now look into the row groups of large files.
+
+## The portal's analysts
+
+From `EXPLAIN` on a lived-in history of 50M rows with three nodes. The last 15 minutes have the same 0.8M shipments and 18M line items at every size.
+
+| templates | what can serve them |
+|---|---|
+| `ops_pulse`, `ops_top_customers`, `ops_goods`, `ops_month`; in parts `ops_versus_yesterday`, `ops_over_limit`, `ops_leaders`, `ops_today_so_far` | A shape, once it pays. Until then `ops_goods` and `ops_month` were spread, and the others were too small. |
+| `ops_revenue`, `ops_held`, `explore_shipments`, `explore_goods` | No shape, or never seen before. Spread by key ranges. |
+| `ops_gone_quiet`, `ops_unbalanced` | No shape. They can be divided, and were too small. |
+| `ops_handling_time` | No shape. Only hashes divide its percentiles, and it has few groups. |
+| `explore_shipments` with a percentile | One node. Over 24 hours at full size it will take many seconds, in a long query's place. |
+| `ops_gate_scans`, `ops_claims`, `ops_find_shipment` | Java |
+
+`ops_depots`, `ops_backlog`, `ops_emissions` and `ops_lanes` were not looked at. The largest tenant's joins to its 6M line items were all spread by key ranges, through its runs.
+
+A query of many short parts would never count as long, and would take the heavy lane's places turn by turn. So the parts of one with over 32M rows for each node go straight to the places for long queries.
+A query that waits for its parts holds no place, or two nodes could wait for each other.
