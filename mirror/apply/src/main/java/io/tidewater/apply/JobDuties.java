@@ -5,6 +5,7 @@ import io.tidewater.apply.jobs.JobKind;
 import io.tidewater.apply.jobs.JobRunner;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.tables.RewriteRunner;
+import io.tidewater.apply.work.ThrottledStore;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
@@ -31,8 +32,9 @@ final class JobDuties {
         this.vectors = vectors;
         this.state = state;
         runner = new JobRunner(bench);
-        firstLane = new IndexLane(bench, vectors, state);
-        secondLane = new IndexLane(bench, vectors, state);
+        var throttled = new Workbench(bench, new ThrottledStore(bench));
+        firstLane = new IndexLane(throttled, vectors, state);
+        secondLane = new IndexLane(throttled, vectors, state);
     }
 
     long jobsDone() {

@@ -35,14 +35,27 @@ public final class Workbench {
     private final Environment environment;
     private final ObjectStore store;
     private final Limits limits;
-    private final Turn hugeRows = new Turn(this);
-    private final Turn heavyEntries = new Turn(this);
-    private final Turn longKeys = new Turn(this);
+    private final Turn hugeRows;
+    private final Turn heavyEntries;
+    private final Turn longKeys;
 
     public Workbench(Environment environment, ObjectStore store, Limits limits) {
         this.environment = environment;
         this.store = store;
         this.limits = limits;
+        hugeRows = new Turn(this);
+        heavyEntries = new Turn(this);
+        longKeys = new Turn(this);
+    }
+
+    /** The same node's, with another way to the store. */
+    public Workbench(Workbench node, ObjectStore store) {
+        this.environment = node.environment;
+        this.store = store;
+        this.limits = node.limits;
+        hugeRows = node.hugeRows;
+        heavyEntries = node.heavyEntries;
+        longKeys = node.longKeys;
     }
 
     public Environment environment() {
