@@ -12,6 +12,8 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.query.server.SpreadCost.ScanSize;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
+import io.tidewater.scan.run.AwaitedIndexes;
+import io.tidewater.scan.snapshot.Snapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,7 +124,12 @@ final class SpreadRun implements Spreading {
 
     /** Its parts would take from the index's build the very links and store that such scans take turns for. */
     private boolean awaitsIndex() {
-        return query.scansIfPlanned().stream().flatMap(List::stream).anyMatch(Scan::awaitsIndex);
+        Snapshot snapshot = query.scope().snapshot();
+        return query.scansIfPlanned()
+                .map(scans -> scans.stream().anyMatch(Scan::awaitsIndex))
+                .orElseGet(() -> query.requests().stream()
+                        .anyMatch(request ->
+                                AwaitedIndexes.replace(snapshot.plan(request), snapshot.target(request.tableId()))));
     }
 
     private SpreadParts parts(DividedPlan divided, int nodes) {

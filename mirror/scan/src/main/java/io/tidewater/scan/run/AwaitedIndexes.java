@@ -10,17 +10,22 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableState;
 import java.util.List;
+import java.util.Optional;
 
 /** Makes large scans take turns while an index is being built that will replace them, so that they leave the node and the store to the build. */
-final class AwaitedIndexes {
+public final class AwaitedIndexes {
     /** A key's rows may be in any of the files of scattered updates, so a search for it meets about so many row groups. */
     private static final int GROUPS_PER_KEY = 16;
 
     private AwaitedIndexes() {}
 
-    /** Whether the split is large only because an index for its search has yet to cover its files. */
     static boolean replace(Split split, TableParts parts) {
-        TableState table = parts.version().orElse(null);
+        return replace(split, parts.version());
+    }
+
+    /** Whether the split is large only because an index for its search has yet to cover its files. */
+    public static boolean replace(Split split, Optional<TableState> version) {
+        TableState table = version.orElse(null);
         return table != null
                 && split.rows() > IndexChoice.RECENT_WINDOW
                 && Estimates.keysAskedFor(split) > KeyPrefetcher.MAX_KEYS
