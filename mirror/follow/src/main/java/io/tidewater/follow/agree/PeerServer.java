@@ -56,6 +56,11 @@ final class PeerServer implements AutoCloseable {
                 try {
                     Socket socket = listener.accept();
                     connections.add(socket);
+                    if (listener.isClosed()) {
+                        // It came as the others were being dropped.
+                        drop(socket);
+                        return;
+                    }
                     // A caller gets a platform thread only once it has shown its certificate.
                     Thread.startVirtualThread(() -> admit(socket, answer, links));
                 } catch (IOException e) {
