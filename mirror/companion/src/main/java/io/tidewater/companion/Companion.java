@@ -36,6 +36,7 @@ public final class Companion implements AutoCloseable {
     private final Limits limits;
     private final LoadingCache<Integer, Optional<PostgresPrograms>> programs;
     private final Semaphore turns;
+    private final LoadingCache<String, Semaphore> turnsOfUsers;
     private final Semaphore holders;
     private final AtomicLong spoolRoom;
     private final Counter starts;
@@ -54,7 +55,8 @@ public final class Companion implements AutoCloseable {
                 .expireAfterWrite(BETWEEN_SEARCHES)
                 .build(version -> PostgresPrograms.find(programsSetting, version));
         turns = new Semaphore(limits.statements(), true);
-        holders = new Semaphore(limits.holders());
+        turnsOfUsers = Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(Math.max(1, limits.statements() - 1), true));
+holders = new Semaphore(limits.holders());
         spoolRoom = new AtomicLong(limits.spillBytes());
         starts = context.metrics().counter("companion_starts");
         runs = context.metrics().counter("companion_runs");
@@ -93,7 +95,12 @@ public final class Companion implements AutoCloseable {
         return server;
     }
 
-    <T> T inTurn(Runnable check, Supplier<T> statement) {
+    /** One turn is always left for other users. */
+<T> T inTurn(String user, Runnable check, Supplier<T> statement) {
+return holding(turnsOfUsers.get(user), check, () -> holding(turns, check, statement));
+}
+
+private static <T> T holding(Semaphore turns, Runnable check, Supplier<T> statement) {
         while (!Uninterruptibles.tryAcquireUninterruptibly(turns, POLL)) {
             check.run();
         }

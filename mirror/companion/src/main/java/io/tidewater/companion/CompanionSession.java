@@ -169,7 +169,7 @@ public final class CompanionSession implements AutoCloseable {
 
     private <T> T attempt(Asker asker, SqlText text, boolean writes, Step<T> step) {
         ClosedNames.check(text);
-        return companion.inTurn(asker::check, () -> {
+        return companion.inTurn(asker.client().user(), asker::check, () -> {
             for (int attempts = 1; ; attempts++) {
                 try {
                     return once(asker, text, writes, step);

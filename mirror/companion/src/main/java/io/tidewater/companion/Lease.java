@@ -45,6 +45,10 @@ final class Lease {
     private @Nullable Mark pending;
     private Set<String> names = Set.of();
     private boolean writing;
+
+/** Whether the open transaction holds more than the statement under way, which could be run again. */
+    private boolean hasEarlierSteps;
+
     private boolean lost;
     private boolean readOnly;
     private long marks;
@@ -104,8 +108,7 @@ final class Lease {
         if (pending != null) {
             pending.name = "mark_" + ++marks;
             begin += "SAVEPOINT " + pending.name + ";";
-            pending = null;
-        }
+pending = null; hasEarlierSteps = true; }
         link.run(begin + STATEMENT);
         T result;
         try {
@@ -116,6 +119,7 @@ final class Lease {
             throw e;
         }
         runAndList(link, "RELEASE statement");
+hasEarlierSteps = true;
         return result;
     }
 
@@ -157,8 +161,8 @@ final class Lease {
         } finally {
             writing = false;
             unlessLost(link -> runAndList(link, ""));
-            if (names.isEmpty()) {
-                release();
+hasEarlierSteps = false;
+            if (names.isEmpty() && !lost) { release();
             }
         }
     }
@@ -194,7 +198,8 @@ final class Lease {
 
     private void abandon() {
         if (workspace != null) {
-            lost = endHold != null;
+            lost = hasEarlierSteps || !names.isEmpty();
+writing &= lost;
             workspace.close();
             forgetWorkspace();
         }

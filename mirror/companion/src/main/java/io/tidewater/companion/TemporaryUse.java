@@ -20,7 +20,7 @@ public record TemporaryUse(SqlText text, Set<String> names) {
     public boolean writes() {
         return creates()
                 || dropsIfExists()
-                || (namesOne() && targets().findAny().isPresent());
+                || (isOfKindThatWrites() && namesOne() && targets().findAny().isPresent());
     }
 
     boolean createsView() {
@@ -34,10 +34,18 @@ public record TemporaryUse(SqlText text, Set<String> names) {
                 .mapToObj(index -> text.at(index).text());
     }
 
+    private boolean isOfKindThatWrites() {
+        return text.isKeyword(0, "insert", "update", "delete", "merge", "with", "explain", "copy", "truncate", "analyze", "analyse", "lock")
+            || (text.isKeyword(0, "drop", "alter") && text.isKeyword(1, "table", "view", "index")) || createsIndex();
+    }
+
+    private boolean createsIndex() {
+        return text.isKeyword(0, "create") && text.isKeyword(text.isKeyword(1, "unique") ? 2 : 1, "index");
+    }
+
     private boolean creates() {
         if (!text.isKeyword(0, "create")) {
-            return text.words()
-                    .anyMatch(index -> text.isKeyword(index, "into")
+            return text.isKeyword(0, "select", "with") && text.words().anyMatch(index -> text.isKeyword(index, "into")
                             && !text.isKeyword(index - 1, "insert", "merge")
                             && afterTemp(index + 1) > index + 1);
         }
@@ -61,12 +69,12 @@ public record TemporaryUse(SqlText text, Set<String> names) {
     private IntStream targets() {
         boolean listsTables = text.isKeyword(0, "truncate", "analyze", "analyse", "lock")
                 || (text.isKeyword(0, "drop") && text.isKeyword(1, "table", "view", "index"));
-        boolean indexes = text.isKeyword(0, "create") && text.isKeyword(text.isKeyword(1, "unique") ? 2 : 1, "index");
+        
         return text.words().filter(index -> {
             int before = before(index);
             return mayBeTable(index)
                     && ((listsTables && !text.at(before).isSymbol("("))
-                            || (indexes && text.isKeyword(before, "on"))
+                            || (createsIndex() && text.isKeyword(before, "on"))
                             || (text.isKeyword(0, "alter")
                                     && text.isKeyword(1, "table", "view", "index")
                                     && (before == 1 || (before == 3 && text.isKeyword(3, "exists"))))

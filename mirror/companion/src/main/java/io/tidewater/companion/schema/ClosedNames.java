@@ -15,7 +15,7 @@ public final class ClosedNames {
             + "|row_security_active|(col|obj|shobj)_description|format_type|to_reg(class|type|proc|oper|role|namespace|collation).*"
             + "|txid_(current.*|status)|mxid_age|inet_(client|server)_(addr|port)|current_query|current_schemas?|set_config"
             + "|lo_(creat|create|open|close|get|put|from_bytea|import|export|unlink)|loread|lowrite"
-            + "|(query|table|cursor|schema|database)_to_xml.*|ts_debug|ts_rewrite)$");
+            + "|(query|table|cursor|schema|database)_to_xml.*|makeaclitem|acldefault|ts_debug|ts_rewrite)$");
 
     private static final Pattern CALLS =
             Pattern.compile(REVOKED.pattern() + "|nextval|currval|setval|lastval|setseed|set_limit|isn_weak|connectby");
@@ -26,7 +26,7 @@ public final class ClosedNames {
 
     private static final Pattern WORDS = Pattern.compile(
             OWN
-                    + "|information_schema|tidewater companion|current_schema|_?reg(class|type|proc|procedure|oper|operator|role|namespace|collation)");
+                    + "|information_schema|tidewater companion|current_schema|_?aclitem|_?reg(class|type|proc|procedure|oper|operator|role|namespace|collation)");
 
     private ClosedNames() {}
 

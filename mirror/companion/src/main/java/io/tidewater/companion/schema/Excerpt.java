@@ -1,5 +1,6 @@
 package io.tidewater.companion.schema;
 
+import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -81,7 +82,7 @@ public final class Excerpt {
 
     /** As SET takes it. An empty name finds nothing. */
     public static String searchPath(Catalog catalog) {
-        return Stream.concat(catalog.searchedSchemas().stream(), Stream.of(""))
+        return Stream.concat(catalog.searchedSchemas().stream().filter(schema -> !identifier(schema).equals(ObjectName.OWN_SCHEMA)), Stream.of(""))
                 .map(Quoting::literal)
                 .collect(joining(", "));
     }

@@ -49,6 +49,14 @@ public record SqlText(String sql, List<Token> tokens) {
         return at(index + 1).isSymbol("(");
     }
 
+    /** With spaces in place of a database's name before a schema's, since the companion's has another. */
+    public SqlText withoutDatabase(String name) {
+        var text = new StringBuilder(sql);
+        words().filter(index -> at(index).text().equals(name) && !at(index - 1).isSymbol(".") && at(index + 1).isSymbol(".") && at(index + 3).isSymbol("."))
+            .forEach(index -> text.replace(at(index).start(), at(index + 1).end(), " ".repeat(at(index + 1).end() - at(index).start())));
+        return sql.contentEquals(text) ? this : of(text.toString());
+    }
+
     /** With calls in place of keywords such as {@code current_date}, which would tell of the companion's own transaction. */
     public String forCompanion() {
         return replacing(index -> SESSION_KEYWORDS.contains(at(index).text())

@@ -65,7 +65,7 @@ final class CommandRunner {
                         .toList());
             case SessionCommand.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
             case SessionCommand.DiscardTemporary _ ->
-                done("DISCARD TEMP", () -> session.discardTemporary(transaction::enterSession));
+                done("DISCARD TEMP", this::discardTemporary);
             case SessionCommand.Prepare(String name, var types, String sql) ->
                 done("PREPARE", () -> prepare(name, types, sql));
             case SessionCommand.Execute _ ->
@@ -109,6 +109,10 @@ final class CommandRunner {
             default -> settings.get(name);
         };
     }
+
+private void discardTemporary() {
+if (session.hasTemporaryTables()) { transaction.enterSession(); session.dropTemporaryTables(); }
+}
 
     private void discardAll() {
         if (transaction.outlastsStatement()) {

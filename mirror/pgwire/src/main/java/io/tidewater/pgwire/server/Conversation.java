@@ -83,9 +83,9 @@ final class Conversation {
     }
 
     private char next() throws IOException {
-        boolean isBetweenTransactions = isReady && !transaction.inBlock() && !in.hasMore();
+        boolean losesNothing = isReady && !transaction.inBlock() && !in.hasMore() && !session.hasTemporaryTables();
         isReady = false;
-        return isBetweenTransactions ? client.rest() : in.next();
+        return losesNothing ? client.rest() : in.next();
     }
 
     private void handle(char type) throws IOException {

@@ -48,12 +48,10 @@ public interface Session extends AutoCloseable {
     /** Forgets all that outlives a transaction, for {@code DISCARD ALL}. */
     default void discard() {}
 
-    /**
-     * Drops its temporary tables, as part of the transaction.
-     *
-     * @param begin must be run first, if there are any
-     */
-    default void discardTemporary(Runnable begin) {}
+    default boolean hasTemporaryTables() { return false; }
+
+/** As part of the transaction. */
+default void dropTemporaryTables() {}
 
     /** Called just before a transaction's first statement runs, when its mode can no longer change. */
     void begin(TransactionMode mode);

@@ -146,7 +146,7 @@ final class CompanionRouting {
             this.refusal = refusal;
             first = inMirror != null
                     ? inMirror
-                    : explaining(refusal, () -> statements.prepare(SqlText.of(sql), declaredTypes));
+                    : explaining(refusal, () -> statements.prepare(sql, declaredTypes));
             last = first;
         }
 
@@ -169,7 +169,7 @@ final class CompanionRouting {
         }
 
         private Result inCompanion(Values parameters) {
-            Statement other = statements.prepare(SqlText.of(sql), declaredTypes);
+            Statement other = statements.prepare(sql, declaredTypes);
             if (!other.parameterTypes().equals(first.parameterTypes())) {
                 throw new Declined("its parameters have other types there");
             }
@@ -194,7 +194,7 @@ final class CompanionRouting {
 
         @Override
         public boolean sharesPlan() {
-            return first.sharesPlan();
+            return inMirror != null && inMirror.sharesPlan();
         }
 
         @Override

@@ -62,14 +62,15 @@ final class CompanionStatements {
     }
 
     /** @throws Declined as its runs may too */
-    Statement prepare(SqlText text, List<PgType> declaredTypes) {
+    Statement prepare(String sql, List<PgType> declaredTypes) {
+SqlText text = SqlText.of(sql).withoutDatabase(client.database());
         TemporaryUse use = session.useIn(text);
-        String sql = text.sql();
+        
         if (use.writes() && use.copiesIn()) {
             return copyIn(text);
         }
         Command command = use.writes() && !text.isKeyword(0, "copy", "declare")
-                ? new Command.Select(sql)
+                ? new Command.Select(text.sql())
                 : Command.parse(withColumns(text));
         var query = new Described(
                 sql,

@@ -195,12 +195,10 @@ final class QuerySession implements Session {
     }
 
     @Override
-    public void discardTemporary(Runnable begin) {
-        if (companion.hasTemporaryTables()) {
-            begin.run();
-            companion.dropTemporaryTables();
-        }
-    }
+    public boolean hasTemporaryTables() { return companion.hasTemporaryTables(); }
+
+@Override
+public void dropTemporaryTables() { companion.dropTemporaryTables(); }
 
     @Override
     public void commit() {

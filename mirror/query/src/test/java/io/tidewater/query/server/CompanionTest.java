@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static java.util.stream.Collectors.joining;
@@ -191,6 +192,31 @@ class CompanionTest {
             assertThat(rows(connection, RARE)).containsExactly("7");
             signalCompanion(signal);
             assertThat(rows(connection, RARE)).containsExactly("7");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE TEMP TABLE t AS "})
+    void aStatementRunsAgainIfTheCompanionIsKilledUnderIt(String start) throws Exception {
+        try (Connection connection = server.connect(); Closeable _ = discarding(connection)) {
+            assertThat(rows(connection, RARE)).containsExactly("7");
+            double starts = server.metrics.counter("companion_starts").count();
+            var killed = new AtomicBoolean();
+            server.mirror.onScan = () -> {
+                if (!killed.getAndSet(true)) {
+                    signalCompanion("KILL");
+                }
+            };
+            List<String> answer = rows(connection, start + RARE + " AND n <> -%d".formatted(start.length()));
+            assertThat(start.isEmpty() ? answer : rows(connection, "TABLE t")).containsExactly("7");
+            assertThat(server.metrics.counter("companion_starts").count()).isGreaterThan(starts);
+        }
+    }
+
+    @Test
+    void aTableMayBeNamedWithItsDatabase() throws SQLException {
+        try (Connection connection = server.connect()) {
+            assertThat(rows(connection, RARE.replace("numbers", "\"live\".public.numbers"))).containsExactly("7");
         }
     }
 

@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 final class ScriptedMirror implements Mirror {
     final AtomicInteger scansPlanned = new AtomicInteger();
     volatile Runnable beforeRead = () -> {};
+    volatile Runnable onScan = () -> {};
     volatile Runnable beforeReadOfLive = () -> {};
     volatile BooleanSupplier confirmation = () -> true;
     volatile boolean cutOff;
@@ -163,6 +164,7 @@ final class ScriptedMirror implements Mirror {
         @Override
         public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
             scansPlanned.incrementAndGet();
+onScan.run();
             return requests.stream()
                     .<Scan>map(request -> new WholeTable(filtered(contents.get(request.tableId()), request), request))
                     .toList();

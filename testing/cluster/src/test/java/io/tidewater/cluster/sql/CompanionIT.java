@@ -219,7 +219,7 @@ class CompanionIT {
                 "CREATE TABLE lasting AS TABLE t",
                 "SELECT * INTO lasting FROM t",
                 "CREATE VIEW lasting AS TABLE t",
-                "INSERT INTO v VALUES (50)"
+                "CREATE RULE r AS ON UPDATE TO v DO INSTEAD INSERT INTO t VALUES (1)", "INSERT INTO v VALUES (50)"
             })
     void aWriteToAnythingButATemporaryTableIsRefused(String write) throws SQLException {
         try (Connection live = cluster.mirror("live")) {
