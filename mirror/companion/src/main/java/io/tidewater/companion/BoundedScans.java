@@ -17,6 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class BoundedScans implements Scans {
     private static final Set<Aspect> ASPECTS = Set.of(Aspect.ORDER, Aspect.CASE);
 
+    /** The mirror has refused a scan that has conditions. PostgreSQL may send it any function of an outer row's values. */
+    static final class ConditionRefused extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final PgException refusal;
+
+        ConditionRefused(PgException refusal) { super(refusal); this.refusal = refusal; }
+
+        PgException refusal() { return refusal; }
+    }
+
     private final Asker asker;
     private final Set<Collation> partlyProven;
     private final long maxRows;
@@ -30,7 +41,8 @@ final class BoundedScans implements Scans {
 
     @Override
     public Opened open(String query, List<@Nullable String> parameters) {
-        return asker.scan(query, parameters);
+        try { return asker.scan(query, parameters); } catch (PgException e) {
+throw e.state() == SqlState.FEATURE_NOT_SUPPORTED && query.endsWith(")") ? new ConditionRefused(e) : e; }
     }
 
     @Override

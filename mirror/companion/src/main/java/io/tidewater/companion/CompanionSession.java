@@ -160,7 +160,8 @@ public final class CompanionSession implements AutoCloseable {
     }
 
     private static Optional<List<Field>> fields(Asker asker, Workspace workspace, Reply reply) {
-        return reply.columns()
+if (reply.columns().filter(List::isEmpty).isPresent()) { throw PgException.unsupported("a result without columns"); }
+return reply.columns()
                 .map(columns -> columns.stream()
                         .map(column -> asker.field(
                                 new ResultColumn(column.name(), workspace.type(column.type()), column.modifier())))
@@ -172,7 +173,7 @@ public final class CompanionSession implements AutoCloseable {
         return companion.inTurn(asker.client().user(), asker::check, () -> {
             for (int attempts = 1; ; attempts++) {
                 try {
-                    return once(asker, text, writes, step);
+                    return withConditionsIfAble(asker, text, writes, step);
                 } catch (ServerLost e) {
                     if (attempts == MAX_ATTEMPTS) {
                         throw new Declined("it ends each time that it is asked (%s)".formatted(e.getMessage()), e);
@@ -184,13 +185,19 @@ public final class CompanionSession implements AutoCloseable {
         });
     }
 
-    private <T> T once(Asker asker, SqlText text, boolean writes, Step<T> step) {
+    private <T> T withConditionsIfAble(Asker asker, SqlText text, boolean writes, Step<T> step) {
+try { return once(asker, text, writes, true, step); } catch (BoundedScans.ConditionRefused e) {
+if (lease.dependsOnDeclarations()) { throw e.refusal(); }
+return once(asker, text, writes, false, step);
+}
+}
+
+private <T> T once(Asker asker, SqlText text, boolean writes, boolean pushesConditions, Step<T> step) {
         Workspace.Key key = lease.held().orElseGet(() -> keyFor(asker));
         var excerpt = new Excerpt(
                 asker.schema(),
                 key.template().brought(),
-                key.template().collationVersion(),
-                Sets.union(Set.of(text), lease.views()));
+                key.template().collationVersion(), pushesConditions, Sets.union(Set.of(text), lease.views()));
         if (useIn(text).otherTargets().anyMatch(excerpt::hasRelation)) {
             throw readOnly(text);
         }
@@ -275,11 +282,9 @@ public final class CompanionSession implements AutoCloseable {
         return located(error, text.sql(), text.forCompanion());
     }
 
-    /** PostgreSQL counts code points, and in the text that it was sent. */
+    /** PostgreSQL points into the text that it was sent. */
     private static PgException located(PgException error, String written, String sent) {
-        int place = Math.min(error.position() - 1, sent.codePointCount(0, sent.length()));
-        int offset = place < 0 ? -1 : sent.offsetByCodePoints(0, place);
-        return error.at(sent.regionMatches(0, written, 0, offset) ? offset : -1);
+        return sent.regionMatches(0, written, 0, error.position() - 1) ? error : error.at(-1);
     }
 
     public void begin(boolean readOnly) {

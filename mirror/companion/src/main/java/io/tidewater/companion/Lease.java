@@ -1,5 +1,6 @@
 package io.tidewater.companion;
 
+import com.google.common.collect.Sets;
 import io.tidewater.companion.schema.ObjectName;
 import io.tidewater.companion.schema.SqlText;
 import io.tidewater.companion.server.Link;
@@ -44,6 +45,7 @@ final class Lease {
     private @Nullable Runnable endHold;
     private @Nullable Mark pending;
     private Set<String> names = Set.of();
+    private Set<String> namesAtBegin = Set.of();
     private boolean writing;
 
 /** Whether the open transaction holds more than the statement under way, which could be run again. */
@@ -66,6 +68,9 @@ final class Lease {
     Set<SqlText> views() {
         return views;
     }
+
+    /** Whether declaring a table anew would break a temporary view, or wait for the open transaction. */
+    boolean dependsOnDeclarations() { return hasEarlierSteps || !views.isEmpty(); }
 
     /** Runs a step in the session's workspace, or in one that is borrowed for it. */
     <T> T use(Workspace.Key key, Runnable check, Function<Workspace, T> step) {
@@ -104,7 +109,8 @@ final class Lease {
     <T> T write(Link link, String setup, Supplier<T> statement) {
         endHold = endHold != null ? endHold : companion.hold();
         String begin = writing ? "" : readOnly ? "BEGIN READ ONLY;" : "BEGIN;";
-        writing = true;
+namesAtBegin = writing ? namesAtBegin : names;
+writing = true;
         if (pending != null) {
             pending.name = "mark_" + ++marks;
             begin += "SAVEPOINT " + pending.name + ";";
@@ -186,8 +192,7 @@ hasEarlierSteps = false;
 
     /** A transaction that has lost its writes can only be rolled back. */
     private void reportLoss() {
-        if (lost) {
-            lost = writing;
+        if (lost || (writing && workspace == null)) { lost = false;
             names = Set.of();
             throw new PgException(
                             SqlState.IO_ERROR,
@@ -198,7 +203,8 @@ hasEarlierSteps = false;
 
     private void abandon() {
         if (workspace != null) {
-            lost = hasEarlierSteps || !names.isEmpty();
+            names = writing ? Sets.union(names, namesAtBegin).immutableCopy() : names;
+lost = hasEarlierSteps || !names.isEmpty();
 writing &= lost;
             workspace.close();
             forgetWorkspace();

@@ -55,7 +55,7 @@ public final class Excerpt {
     final TypeDeclarations types = new TypeDeclarations(this);
     final CollationDeclarations collations;
 
-    private final RelationDeclarations relations = new RelationDeclarations(this);
+    private final RelationDeclarations relations;
     private final FunctionDeclarations functions = new FunctionDeclarations(this);
     private final Set<String> brought;
     private final Set<ObjectName> names = new HashSet<>();
@@ -67,11 +67,13 @@ public final class Excerpt {
     /**
      * @param brought the types, operators and casts of the companion's extensions
      * @param collationVersion of the companion's default collation
+     * @param pushesConditions whether the mirror is asked to test simple ones
      * @throws Declined if the statements might mean something else in the companion
      */
-    public Excerpt(SourceSchema source, Set<String> brought, String collationVersion, Collection<SqlText> statements) {
+    public Excerpt(SourceSchema source, Set<String> brought, String collationVersion, boolean pushesConditions, Collection<SqlText> statements) {
         this.source = source;
         this.brought = brought;
+relations = new RelationDeclarations(this, pushesConditions);
         collations = new CollationDeclarations(source.catalog().collations(), collationVersion);
         statements.forEach(statement -> read(statement, source.catalog()));
         hideTypes();

@@ -37,6 +37,7 @@ final class RelationDeclarations {
     private record Attribute(int id, String name, SqlType type, int modifier, long collation) {}
 
     private final Excerpt excerpt;
+    private final boolean pushesConditions;
     private final Set<String> found = new HashSet<>();
     private final Set<ObjectName> unreadable = new HashSet<>();
     private final Set<String> partitioned = new HashSet<>();
@@ -45,7 +46,8 @@ final class RelationDeclarations {
     private final Map<String, PgException> unusableColumns = new TreeMap<>();
     private boolean haveDomains;
 
-    RelationDeclarations(Excerpt excerpt) {
+    RelationDeclarations(Excerpt excerpt, boolean pushesConditions) {
+this.pushesConditions = pushesConditions;
         this.excerpt = excerpt;
     }
 
@@ -139,13 +141,12 @@ final class RelationDeclarations {
         }
         String sql = """
                 CREATE FOREIGN TABLE %1$s (%2$s) SERVER mirror OPTIONS (schema_name %3$s, table_name %4$s);
-                CREATE VIEW %5$s WITH (security_barrier) AS TABLE %1$s;
+                CREATE VIEW %5$s WITH (security_barrier) AS TABLE %1$s %6$s;
                 """.formatted(
                         ObjectName.OWN_SCHEMA + "." + identifier(name.scanned()),
                         String.join(", ", columns),
                         literal(name.schema()),
-                        literal(name.name()),
-                        name.quoted());
+                        literal(name.name()), name.quoted(), pushesConditions ? "" : "OFFSET 0");
         return new Declaration(
                 sql
                         + grant(name, Lists.transform(attributes, Attribute::name), closed)

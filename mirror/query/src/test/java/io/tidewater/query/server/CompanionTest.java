@@ -214,6 +214,13 @@ class CompanionTest {
     }
 
     @Test
+    void aResultWithoutColumnsIsRefused() throws SQLException {
+        try (Connection connection = server.connect()) {
+            assertThat(failure(connection, "SELECT FROM numbers")).isEqualTo("0A000");
+        }
+    }
+
+    @Test
     void aTableMayBeNamedWithItsDatabase() throws SQLException {
         try (Connection connection = server.connect()) {
             assertThat(rows(connection, RARE.replace("numbers", "\"live\".public.numbers"))).containsExactly("7");

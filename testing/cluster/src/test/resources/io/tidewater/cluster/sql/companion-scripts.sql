@@ -19,6 +19,7 @@ SELECT sum(price), hashtext('') FROM orders WHERE at > timestamptz '2024-06-01' 
 SET TimeZone = 'Asia/Kolkata' ;; SELECT at, hashtext('') FROM orders WHERE at >= date '2024-03-02' AND at < timestamp '2024-03-09 02:00' ORDER BY 1
 SET IntervalStyle = sql_standard ;; SELECT took, hashtext('') FROM orders WHERE id < 4 ORDER BY 1
 SELECT (SELECT max(hashint8(o.id)) FROM orders o WHERE o.customer = c.id) FROM customers c ORDER BY id
+SELECT (SELECT min(total) FROM orders o WHERE o.id = abs(hashint4(c.id)) % 50) FROM customers c WHERE id < 4 ORDER BY id
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT twice FROM r JOIN customers ON id = n) SELECT hashint4(n) FROM r
 SELECT hashint4(id) FROM events_low ORDER BY id ;; SELECT sum(hashint4(id)) FROM events
 SELECT hashint8(id), total FROM large ORDER BY id ;; SELECT * FROM plans ORDER BY id
