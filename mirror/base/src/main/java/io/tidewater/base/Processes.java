@@ -26,13 +26,22 @@ public final class Processes {
     /** With that of its children that have ended; zero once it has ended itself. */
     public static double cpuSeconds(ProcessHandle process) {
         try {
-            String stat = Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"));
-            List<String> afterName = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
+            
             // utime, stime, cutime and cstime
-            return afterName.subList(11, 15).stream().mapToLong(Long::parseLong).sum() / TICKS_PER_SECOND;
+            return statAfterName(process).subList(11, 15).stream().mapToLong(Long::parseLong).sum() / TICKS_PER_SECOND;
         } catch (IOException _) {
             return 0;
         }
+    }
+
+    /** Whether a signal has stopped it. */
+    public static boolean isPaused(ProcessHandle process) {
+        try { return statAfterName(process).getFirst().equals("T"); } catch (IOException _) { return false; }
+    }
+
+    private static List<String> statAfterName(ProcessHandle process) throws IOException {
+        String stat = Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"));
+        return Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
     }
 
     /** A size from the process's {@code status}, such as {@code VmRSS}; zero once it has ended. */

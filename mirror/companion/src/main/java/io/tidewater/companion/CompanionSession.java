@@ -144,9 +144,7 @@ public final class CompanionSession implements AutoCloseable {
             });
             spools.clear();
             companion.noteRun();
-            if (use.createsView()) {
-                lease.views().add(request.text);
-            }
+            
             return outcome;
         } finally {
             spools.forEach(Spool::close);
@@ -197,7 +195,7 @@ private <T> T once(Asker asker, SqlText text, boolean writes, boolean pushesCond
         var excerpt = new Excerpt(
                 asker.schema(),
                 key.template().brought(),
-                key.template().collationVersion(), pushesConditions, Sets.union(Set.of(text), lease.views()));
+                key.template().collationVersion(), pushesConditions, text, lease.bound());
         if (useIn(text).otherTargets().anyMatch(excerpt::hasRelation)) {
             throw readOnly(text);
         }
@@ -207,7 +205,10 @@ private <T> T once(Asker asker, SqlText text, boolean writes, boolean pushesCond
         return lease.use(key, asker::check, workspace -> {
             key.server().admit(key.user(), Setup.role(asker.client()), asker::check);
             workspace.follow(excerpt, asker::check);
-            Supplier<T> statement = () -> watched(
+if (writes) {
+lease.bound().addAll(Sets.filter(excerpt.declarations().keySet(), useIn(text)::mayBind));
+}
+Supplier<T> statement = () -> watched(
                     asker,
                     workspace,
                     writes && !text.isKeyword(0, "drop", "truncate"),

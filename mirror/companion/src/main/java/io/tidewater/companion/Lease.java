@@ -40,7 +40,7 @@ final class Lease {
     private static final String UNDO_STATEMENT = "ROLLBACK TO statement; RELEASE statement";
 
     private final Companion companion;
-    private final Set<SqlText> views = new LinkedHashSet<>();
+    private final Set<ObjectName> bound = new LinkedHashSet<>();
     private @Nullable Workspace workspace;
     private @Nullable Runnable endHold;
     private @Nullable Mark pending;
@@ -64,13 +64,12 @@ final class Lease {
         return names;
     }
 
-    /** The statements that have created temporary views. What those read must stay current. */
-    Set<SqlText> views() {
-        return views;
+    /** The source's objects that temporary ones may be bound to. They must stay current, though no statement names them. */
+    Set<ObjectName> bound() { return bound;
     }
 
     /** Whether declaring a table anew would break a temporary view, or wait for the open transaction. */
-    boolean dependsOnDeclarations() { return hasEarlierSteps || !views.isEmpty(); }
+    boolean dependsOnDeclarations() { return hasEarlierSteps || !bound.isEmpty(); }
 
     /** Runs a step in the session's workspace, or in one that is borrowed for it. */
     <T> T use(Workspace.Key key, Runnable check, Function<Workspace, T> step) {
@@ -226,7 +225,7 @@ writing &= lost;
 
     private void forgetWorkspace() {
         workspace = null;
-        views.clear();
+        bound.clear();
         if (endHold != null) {
             endHold.run();
             endHold = null;

@@ -1,5 +1,6 @@
 package io.tidewater.companion;
 
+import io.tidewater.companion.schema.ObjectName;
 import io.tidewater.companion.schema.SqlText;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -23,8 +24,8 @@ public record TemporaryUse(SqlText text, Set<String> names) {
                 || (isOfKindThatWrites() && namesOne() && targets().findAny().isPresent());
     }
 
-    boolean createsView() {
-        return text.isKeyword(0, "create") && IntStream.range(1, 7).anyMatch(index -> text.isKeyword(index, "view"));
+    /** Whether what it creates may go on using an object, as a view does its tables and a default its functions. */
+boolean mayBind(ObjectName name) { return text.isKeyword(0, "create", "alter") && (name.kind() == ObjectName.Space.FUNCTION || IntStream.range(1, 7).anyMatch(index -> text.isKeyword(index, "view")));
     }
 
     /** The names that it writes to, other than those of temporary tables. */

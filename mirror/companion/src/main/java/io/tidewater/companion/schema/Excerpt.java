@@ -1,5 +1,6 @@
 package io.tidewater.companion.schema;
 
+import java.util.HashMap;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -25,7 +26,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The part of the source's schema that some statements can reach. Any word counts as a name, also in the bodies of the
+ * The part of the source's schema that a statement can reach. Any word counts as a name, also in the bodies of the
  * functions that words name. So its size depends on those texts, and not on the source.
  *
  * <p>A word may well mean something else. So an object that may not be used refuses nothing by itself: a stand-in takes
@@ -62,20 +63,25 @@ public final class Excerpt {
     private final Map<ObjectName, Declaration> declarations = new LinkedHashMap<>();
     private final Map<String, PgException> refusals = new LinkedHashMap<>();
     private final List<SqlText> texts = new ArrayList<>();
+    private final Map<List<String>, Catalog> catalogs = new HashMap<>();
     private final Set<String> words = new HashSet<>();
 
     /**
      * @param brought the types, operators and casts of the companion's extensions
      * @param collationVersion of the companion's default collation
      * @param pushesConditions whether the mirror is asked to test simple ones
-     * @throws Declined if the statements might mean something else in the companion
+     * @param bound what it may reach through temporary objects
+     * @throws Declined if the statement might mean something else in the companion
      */
-    public Excerpt(SourceSchema source, Set<String> brought, String collationVersion, boolean pushesConditions, Collection<SqlText> statements) {
+    public Excerpt(SourceSchema source, Set<String> brought, String collationVersion, boolean pushesConditions, SqlText statement, Set<ObjectName> bound) {
         this.source = source;
         this.brought = brought;
 relations = new RelationDeclarations(this, pushesConditions);
         collations = new CollationDeclarations(source.catalog().collations(), collationVersion);
-        statements.forEach(statement -> read(statement, source.catalog()));
+        read(statement, source.catalog());
+for (ObjectName name : bound) {
+if (name.kind() != ObjectName.Space.COLLATION && need(name, new HashSet<>())) { functions.readBodies(name, source.catalog()); }
+}
         hideTypes();
         relations.check(texts);
         functions.check(relations.haveDomains());
@@ -142,6 +148,7 @@ relations = new RelationDeclarations(this, pushesConditions);
     @CanIgnoreReturnValue
     Set<ObjectName> read(SqlText text, Catalog under) {
         texts.add(text);
+catalogs.putIfAbsent(under.searchedSchemas(), under);
         Set<ObjectName> found = new HashSet<>();
         List<String> path = under.searchedSchemas();
         text.words().forEach(index -> {
@@ -229,7 +236,7 @@ relations = new RelationDeclarations(this, pushesConditions);
                 .filter(token -> token.kind() == Token.Kind.SYMBOL)
                 .map(Token::text);
         Stream.concat(IMPLIED_ROUTINES.stream(), symbols).distinct().forEach(name -> {
-            for (SourceRoutine routine : source.catalog().routines(name)) {
+            for (SourceRoutine routine : catalogs.values().stream().flatMap(catalog -> catalog.routines(name).stream()).toList()) {
                 String operands = routine.parameters().stream()
                         .map(type -> type.schema() + "." + type.name() + (type.array() ? "[]" : ""))
                         .collect(joining(" "));

@@ -310,7 +310,7 @@ this.pushesConditions = pushesConditions;
                 if (partitioned.contains(word)
                         && text.isKeyword(start - (text.at(start - 1).isSymbol("(") ? 2 : 1), "only")) {
                     throw new Declined("ONLY leaves out the partitions of " + word);
-                } else if (text.at(start - 1).isSymbol("::")
+                } else if ((text.at(start - 1).isSymbol("::") || text.at(index + 1).isSymbol("%") || (text.isKeyword(start - 1, "as") && text.at(index + 1).isSymbol(")")))
                         && unreadable.stream().anyMatch(name -> name.name().equals(word))) {
                     throw new Declined("it lacks the columns of " + word);
                 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
+import io.tidewater.base.Processes;
 import io.tidewater.base.PostgresPrograms;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -132,21 +133,19 @@ final class ServerProcess implements AutoCloseable {
     }
 
     /** Resumes any of its processes that a signal has paused. */
-    synchronized void wake() {
-        String all = supervisor
-                .descendants()
-                .map(process -> Long.toString(process.pid()))
-                .collect(joining(" ", "", "\n"));
-        try {
-            supervisor.getOutputStream().write(all.getBytes(UTF_8));
-            supervisor.getOutputStream().flush();
-        } catch (IOException e) {
+    void wake() {
+List<String> paused = Stream.concat(Stream.of(supervisor.toHandle()), supervisor.descendants()).filter(Processes::isPaused).map(process -> Long.toString(process.pid())).toList();
+try {
+if (!paused.isEmpty()) {
+new ProcessBuilder("sh", "-c", "kill -CONT " + String.join(" ", paused)).start();
+}
+} catch (IOException e) {
             throw new ServerLost(e);
         }
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         ended = true;
         try {
             supervisor.getOutputStream().close();

@@ -64,9 +64,9 @@ class CompanionIT {
         try (Connection live = cluster.mirror("live");
                 Connection applied = cluster.mirror("applied")) {
             Eventually.until(
-                    "capture has examined the collations",
+                    "capture has described the types",
                     () -> Stream.of(live, applied)
-                            .allMatch(mirror -> outcome(mirror, "SELECT '' COLLATE \"en-x-icu\"") instanceof List));
+                            .allMatch(mirror -> outcome(mirror, "SELECT (home).city, rest(1) FROM customers") instanceof List));
         }
     }
 

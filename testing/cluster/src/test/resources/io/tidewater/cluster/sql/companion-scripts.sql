@@ -14,7 +14,7 @@ SELECT tags -> 'k', akeys(tags), subpath(path, 1), path <@ 'a.b1', (home).city F
 SELECT ext.similarity(bio, 'ship') FROM customers ORDER BY id ;; SET search_path = public, ext ;; SELECT id FROM customers WHERE bio % 'shipping' ORDER BY 1
 SELECT * FROM crosstab('SELECT mood::text, attrs ->> ''plan'', count(*) FROM customers GROUP BY 1, 2 ORDER BY 1, 2') t (mood text, a bigint, b bigint)
 SELECT count(*), count(DISTINCT nick), hashtext('') FROM customers WHERE nick = 'AL' AND email = email::text::citext AND mood > 'sad'
-SELECT hashtext(''), x FROM unnest('{b,A,a,B}'::text[]) x ORDER BY x COLLATE "en-x-icu"
+SELECT hashtext(''), x FROM unnest('{b,A,a,B}'::text[]) x ORDER BY x COLLATE caseless, x
 SELECT sum(price), hashtext('') FROM orders WHERE at > timestamptz '2024-06-01' - interval '1 month' AND day < timestamptz '2025-01-01 12:00' AND total >= 200.5 AND id <> ALL ('{300,301}') AND paid
 SET TimeZone = 'Asia/Kolkata' ;; SELECT at, hashtext('') FROM orders WHERE at >= date '2024-03-02' AND at < timestamp '2024-03-09 02:00' ORDER BY 1
 SET IntervalStyle = sql_standard ;; SELECT took, hashtext('') FROM orders WHERE id < 4 ORDER BY 1
