@@ -26,9 +26,12 @@ public final class Processes {
     /** With that of its children that have ended; zero once it has ended itself. */
     public static double cpuSeconds(ProcessHandle process) {
         try {
-            
+
             // utime, stime, cutime and cstime
-            return statAfterName(process).subList(11, 15).stream().mapToLong(Long::parseLong).sum() / TICKS_PER_SECOND;
+            return statAfterName(process).subList(11, 15).stream()
+                            .mapToLong(Long::parseLong)
+                            .sum()
+                    / TICKS_PER_SECOND;
         } catch (IOException _) {
             return 0;
         }
@@ -36,7 +39,11 @@ public final class Processes {
 
     /** Whether a signal has stopped it. */
     public static boolean isPaused(ProcessHandle process) {
-        try { return statAfterName(process).getFirst().equals("T"); } catch (IOException _) { return false; }
+        try {
+            return statAfterName(process).getFirst().equals("T");
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static List<String> statAfterName(ProcessHandle process) throws IOException {

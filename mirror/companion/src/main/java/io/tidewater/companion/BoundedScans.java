@@ -23,9 +23,14 @@ final class BoundedScans implements Scans {
 
         private final PgException refusal;
 
-        ConditionRefused(PgException refusal) { super(refusal); this.refusal = refusal; }
+        ConditionRefused(PgException refusal) {
+            super(refusal);
+            this.refusal = refusal;
+        }
 
-        PgException refusal() { return refusal; }
+        PgException refusal() {
+            return refusal;
+        }
     }
 
     private final Asker asker;
@@ -41,8 +46,11 @@ final class BoundedScans implements Scans {
 
     @Override
     public Opened open(String query, List<@Nullable String> parameters) {
-        try { return asker.scan(query, parameters); } catch (PgException e) {
-throw e.state() == SqlState.FEATURE_NOT_SUPPORTED && query.endsWith(")") ? new ConditionRefused(e) : e; }
+        try {
+            return asker.scan(query, parameters);
+        } catch (PgException e) {
+            throw e.state() == SqlState.FEATURE_NOT_SUPPORTED && query.endsWith(")") ? new ConditionRefused(e) : e;
+        }
     }
 
     @Override

@@ -55,8 +55,10 @@ public final class Companion implements AutoCloseable {
                 .expireAfterWrite(BETWEEN_SEARCHES)
                 .build(version -> PostgresPrograms.find(programsSetting, version));
         turns = new Semaphore(limits.statements(), true);
-        turnsOfUsers = Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(Math.max(1, limits.statements() - 1), true));
-holders = new Semaphore(limits.holders());
+        turnsOfUsers = Caffeine.newBuilder()
+                .weakValues()
+                .build(_ -> new Semaphore(Math.max(1, limits.statements() - 1), true));
+        holders = new Semaphore(limits.holders());
         spoolRoom = new AtomicLong(limits.spillBytes());
         starts = context.metrics().counter("companion_starts");
         runs = context.metrics().counter("companion_runs");
@@ -96,11 +98,11 @@ holders = new Semaphore(limits.holders());
     }
 
     /** One turn is always left for other users. */
-<T> T inTurn(String user, Runnable check, Supplier<T> statement) {
-return holding(turnsOfUsers.get(user), check, () -> holding(turns, check, statement));
-}
+    <T> T inTurn(String user, Runnable check, Supplier<T> statement) {
+        return holding(turnsOfUsers.get(user), check, () -> holding(turns, check, statement));
+    }
 
-private static <T> T holding(Semaphore turns, Runnable check, Supplier<T> statement) {
+    private static <T> T holding(Semaphore turns, Runnable check, Supplier<T> statement) {
         while (!Uninterruptibles.tryAcquireUninterruptibly(turns, POLL)) {
             check.run();
         }

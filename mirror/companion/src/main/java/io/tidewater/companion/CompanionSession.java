@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +143,7 @@ public final class CompanionSession implements AutoCloseable {
             });
             spools.clear();
             companion.noteRun();
-            
+
             return outcome;
         } finally {
             spools.forEach(Spool::close);
@@ -158,8 +157,10 @@ public final class CompanionSession implements AutoCloseable {
     }
 
     private static Optional<List<Field>> fields(Asker asker, Workspace workspace, Reply reply) {
-if (reply.columns().filter(List::isEmpty).isPresent()) { throw PgException.unsupported("a result without columns"); }
-return reply.columns()
+        if (reply.columns().filter(List::isEmpty).isPresent()) {
+            throw PgException.unsupported("a result without columns");
+        }
+        return reply.columns()
                 .map(columns -> columns.stream()
                         .map(column -> asker.field(
                                 new ResultColumn(column.name(), workspace.type(column.type()), column.modifier())))
@@ -184,18 +185,25 @@ return reply.columns()
     }
 
     private <T> T withConditionsIfAble(Asker asker, SqlText text, boolean writes, Step<T> step) {
-try { return once(asker, text, writes, true, step); } catch (BoundedScans.ConditionRefused e) {
-if (lease.dependsOnDeclarations()) { throw e.refusal(); }
-return once(asker, text, writes, false, step);
-}
-}
+        try {
+            return once(asker, text, writes, true, step);
+        } catch (BoundedScans.ConditionRefused e) {
+            if (lease.dependsOnDeclarations()) {
+                throw e.refusal();
+            }
+            return once(asker, text, writes, false, step);
+        }
+    }
 
-private <T> T once(Asker asker, SqlText text, boolean writes, boolean pushesConditions, Step<T> step) {
+    private <T> T once(Asker asker, SqlText text, boolean writes, boolean pushesConditions, Step<T> step) {
         Workspace.Key key = lease.held().orElseGet(() -> keyFor(asker));
         var excerpt = new Excerpt(
                 asker.schema(),
                 key.template().brought(),
-                key.template().collationVersion(), pushesConditions, text, lease.bound());
+                key.template().collationVersion(),
+                pushesConditions,
+                text,
+                lease.bound());
         if (useIn(text).otherTargets().anyMatch(excerpt::hasRelation)) {
             throw readOnly(text);
         }
@@ -205,10 +213,10 @@ private <T> T once(Asker asker, SqlText text, boolean writes, boolean pushesCond
         return lease.use(key, asker::check, workspace -> {
             key.server().admit(key.user(), Setup.role(asker.client()), asker::check);
             workspace.follow(excerpt, asker::check);
-if (writes) {
-lease.bound().addAll(Sets.filter(excerpt.declarations().keySet(), useIn(text)::mayBind));
-}
-Supplier<T> statement = () -> watched(
+            if (writes) {
+                lease.bound().addAll(Sets.filter(excerpt.declarations().keySet(), useIn(text)::mayBind));
+            }
+            Supplier<T> statement = () -> watched(
                     asker,
                     workspace,
                     writes && !text.isKeyword(0, "drop", "truncate"),

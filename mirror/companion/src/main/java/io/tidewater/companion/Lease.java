@@ -2,7 +2,6 @@ package io.tidewater.companion;
 
 import com.google.common.collect.Sets;
 import io.tidewater.companion.schema.ObjectName;
-import io.tidewater.companion.schema.SqlText;
 import io.tidewater.companion.server.Link;
 import io.tidewater.companion.server.ServerLost;
 import io.tidewater.companion.server.Workspace;
@@ -48,7 +47,7 @@ final class Lease {
     private Set<String> namesAtBegin = Set.of();
     private boolean writing;
 
-/** Whether the open transaction holds more than the statement under way, which could be run again. */
+    /** Whether the open transaction holds more than the statement under way, which could be run again. */
     private boolean hasEarlierSteps;
 
     private boolean lost;
@@ -65,11 +64,14 @@ final class Lease {
     }
 
     /** The source's objects that temporary ones may be bound to. They must stay current, though no statement names them. */
-    Set<ObjectName> bound() { return bound;
+    Set<ObjectName> bound() {
+        return bound;
     }
 
     /** Whether declaring a table anew would break a temporary view, or wait for the open transaction. */
-    boolean dependsOnDeclarations() { return hasEarlierSteps || !bound.isEmpty(); }
+    boolean dependsOnDeclarations() {
+        return hasEarlierSteps || !bound.isEmpty();
+    }
 
     /** Runs a step in the session's workspace, or in one that is borrowed for it. */
     <T> T use(Workspace.Key key, Runnable check, Function<Workspace, T> step) {
@@ -108,12 +110,14 @@ final class Lease {
     <T> T write(Link link, String setup, Supplier<T> statement) {
         endHold = endHold != null ? endHold : companion.hold();
         String begin = writing ? "" : readOnly ? "BEGIN READ ONLY;" : "BEGIN;";
-namesAtBegin = writing ? namesAtBegin : names;
-writing = true;
+        namesAtBegin = writing ? namesAtBegin : names;
+        writing = true;
         if (pending != null) {
             pending.name = "mark_" + ++marks;
             begin += "SAVEPOINT " + pending.name + ";";
-pending = null; hasEarlierSteps = true; }
+            pending = null;
+            hasEarlierSteps = true;
+        }
         link.run(begin + STATEMENT);
         T result;
         try {
@@ -124,7 +128,7 @@ pending = null; hasEarlierSteps = true; }
             throw e;
         }
         runAndList(link, "RELEASE statement");
-hasEarlierSteps = true;
+        hasEarlierSteps = true;
         return result;
     }
 
@@ -166,8 +170,9 @@ hasEarlierSteps = true;
         } finally {
             writing = false;
             unlessLost(link -> runAndList(link, ""));
-hasEarlierSteps = false;
-            if (names.isEmpty() && !lost) { release();
+            hasEarlierSteps = false;
+            if (names.isEmpty() && !lost) {
+                release();
             }
         }
     }
@@ -191,7 +196,8 @@ hasEarlierSteps = false;
 
     /** A transaction that has lost its writes can only be rolled back. */
     private void reportLoss() {
-        if (lost || (writing && workspace == null)) { lost = false;
+        if (lost || (writing && workspace == null)) {
+            lost = false;
             names = Set.of();
             throw new PgException(
                             SqlState.IO_ERROR,
@@ -203,8 +209,8 @@ hasEarlierSteps = false;
     private void abandon() {
         if (workspace != null) {
             names = writing ? Sets.union(names, namesAtBegin).immutableCopy() : names;
-lost = hasEarlierSteps || !names.isEmpty();
-writing &= lost;
+            lost = hasEarlierSteps || !names.isEmpty();
+            writing &= lost;
             workspace.close();
             forgetWorkspace();
         }

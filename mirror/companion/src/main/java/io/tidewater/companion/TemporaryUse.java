@@ -25,7 +25,10 @@ public record TemporaryUse(SqlText text, Set<String> names) {
     }
 
     /** Whether what it creates may go on using an object, as a view does its tables and a default its functions. */
-boolean mayBind(ObjectName name) { return text.isKeyword(0, "create", "alter") && (name.kind() == ObjectName.Space.FUNCTION || IntStream.range(1, 7).anyMatch(index -> text.isKeyword(index, "view")));
+    boolean mayBind(ObjectName name) {
+        return text.isKeyword(0, "create", "alter")
+                && (name.kind() == ObjectName.Space.FUNCTION
+                        || IntStream.range(1, 7).anyMatch(index -> text.isKeyword(index, "view")));
     }
 
     /** The names that it writes to, other than those of temporary tables. */
@@ -36,8 +39,21 @@ boolean mayBind(ObjectName name) { return text.isKeyword(0, "create", "alter") &
     }
 
     private boolean isOfKindThatWrites() {
-        return text.isKeyword(0, "insert", "update", "delete", "merge", "with", "explain", "copy", "truncate", "analyze", "analyse", "lock")
-            || (text.isKeyword(0, "drop", "alter") && text.isKeyword(1, "table", "view", "index")) || createsIndex();
+        return text.isKeyword(
+                        0,
+                        "insert",
+                        "update",
+                        "delete",
+                        "merge",
+                        "with",
+                        "explain",
+                        "copy",
+                        "truncate",
+                        "analyze",
+                        "analyse",
+                        "lock")
+                || (text.isKeyword(0, "drop", "alter") && text.isKeyword(1, "table", "view", "index"))
+                || createsIndex();
     }
 
     private boolean createsIndex() {
@@ -46,9 +62,11 @@ boolean mayBind(ObjectName name) { return text.isKeyword(0, "create", "alter") &
 
     private boolean creates() {
         if (!text.isKeyword(0, "create")) {
-            return text.isKeyword(0, "select", "with") && text.words().anyMatch(index -> text.isKeyword(index, "into")
-                            && !text.isKeyword(index - 1, "insert", "merge")
-                            && afterTemp(index + 1) > index + 1);
+            return text.isKeyword(0, "select", "with")
+                    && text.words()
+                            .anyMatch(index -> text.isKeyword(index, "into")
+                                    && !text.isKeyword(index - 1, "insert", "merge")
+                                    && afterTemp(index + 1) > index + 1);
         }
         int start = text.isKeyword(1, "or") ? 3 : 1;
         int kind = afterTemp(start);
@@ -70,7 +88,7 @@ boolean mayBind(ObjectName name) { return text.isKeyword(0, "create", "alter") &
     private IntStream targets() {
         boolean listsTables = text.isKeyword(0, "truncate", "analyze", "analyse", "lock")
                 || (text.isKeyword(0, "drop") && text.isKeyword(1, "table", "view", "index"));
-        
+
         return text.words().filter(index -> {
             int before = before(index);
             return mayBeTable(index)

@@ -1,6 +1,5 @@
 package io.tidewater.companion.schema;
 
-import java.util.HashMap;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -15,7 +14,7 @@ import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,15 +72,23 @@ public final class Excerpt {
      * @param bound what it may reach through temporary objects
      * @throws Declined if the statement might mean something else in the companion
      */
-    public Excerpt(SourceSchema source, Set<String> brought, String collationVersion, boolean pushesConditions, SqlText statement, Set<ObjectName> bound) {
+    public Excerpt(
+            SourceSchema source,
+            Set<String> brought,
+            String collationVersion,
+            boolean pushesConditions,
+            SqlText statement,
+            Set<ObjectName> bound) {
         this.source = source;
         this.brought = brought;
-relations = new RelationDeclarations(this, pushesConditions);
+        relations = new RelationDeclarations(this, pushesConditions);
         collations = new CollationDeclarations(source.catalog().collations(), collationVersion);
         read(statement, source.catalog());
-for (ObjectName name : bound) {
-if (name.kind() != ObjectName.Space.COLLATION && need(name, new HashSet<>())) { functions.readBodies(name, source.catalog()); }
-}
+        for (ObjectName name : bound) {
+            if (name.kind() != ObjectName.Space.COLLATION && need(name, new HashSet<>())) {
+                functions.readBodies(name, source.catalog());
+            }
+        }
         hideTypes();
         relations.check(texts);
         functions.check(relations.haveDomains());
@@ -90,7 +97,10 @@ if (name.kind() != ObjectName.Space.COLLATION && need(name, new HashSet<>())) { 
 
     /** As SET takes it. An empty name finds nothing. */
     public static String searchPath(Catalog catalog) {
-        return Stream.concat(catalog.searchedSchemas().stream().filter(schema -> !identifier(schema).equals(ObjectName.OWN_SCHEMA)), Stream.of(""))
+        return Stream.concat(
+                        catalog.searchedSchemas().stream()
+                                .filter(schema -> !identifier(schema).equals(ObjectName.OWN_SCHEMA)),
+                        Stream.of(""))
                 .map(Quoting::literal)
                 .collect(joining(", "));
     }
@@ -148,7 +158,7 @@ if (name.kind() != ObjectName.Space.COLLATION && need(name, new HashSet<>())) { 
     @CanIgnoreReturnValue
     Set<ObjectName> read(SqlText text, Catalog under) {
         texts.add(text);
-catalogs.putIfAbsent(under.searchedSchemas(), under);
+        catalogs.putIfAbsent(under.searchedSchemas(), under);
         Set<ObjectName> found = new HashSet<>();
         List<String> path = under.searchedSchemas();
         text.words().forEach(index -> {
@@ -236,7 +246,9 @@ catalogs.putIfAbsent(under.searchedSchemas(), under);
                 .filter(token -> token.kind() == Token.Kind.SYMBOL)
                 .map(Token::text);
         Stream.concat(IMPLIED_ROUTINES.stream(), symbols).distinct().forEach(name -> {
-            for (SourceRoutine routine : catalogs.values().stream().flatMap(catalog -> catalog.routines(name).stream()).toList()) {
+            for (SourceRoutine routine : catalogs.values().stream()
+                    .flatMap(catalog -> catalog.routines(name).stream())
+                    .toList()) {
                 String operands = routine.parameters().stream()
                         .map(type -> type.schema() + "." + type.name() + (type.array() ? "[]" : ""))
                         .collect(joining(" "));

@@ -10,6 +10,7 @@ import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -47,7 +48,7 @@ final class RelationDeclarations {
     private boolean haveDomains;
 
     RelationDeclarations(Excerpt excerpt, boolean pushesConditions) {
-this.pushesConditions = pushesConditions;
+        this.pushesConditions = pushesConditions;
         this.excerpt = excerpt;
     }
 
@@ -125,7 +126,9 @@ this.pushesConditions = pushesConditions;
         List<String> columns = new ArrayList<>();
         Set<String> closed = new HashSet<>(closedColumns(name, relation));
         for (Attribute column : attributes) {
-            Optional<String> type = excerpt.types.spell(column.type, column.modifier, needs);
+            Optional<String> type = excerpt.types
+                    .spell(column.type, column.modifier, needs)
+                    .filter(_ -> !hasFormerLabels(name, column));
             if (type.isEmpty()) {
                 closed.add(column.name);
                 PgException refusal =
@@ -146,12 +149,21 @@ this.pushesConditions = pushesConditions;
                         ObjectName.OWN_SCHEMA + "." + identifier(name.scanned()),
                         String.join(", ", columns),
                         literal(name.schema()),
-                        literal(name.name()), name.quoted(), pushesConditions ? "" : "OFFSET 0");
+                        literal(name.name()),
+                        name.quoted(),
+                        pushesConditions ? "" : "OFFSET 0");
         return new Declaration(
                 sql
                         + grant(name, Lists.transform(attributes, Attribute::name), closed)
                         + key(name, relation, attributes),
                 needs);
+    }
+
+    /** A feed keeps the labels that an enum had when each row was written. */
+    private boolean hasFormerLabels(ObjectName relation, Attribute column) {
+        return relation.name().endsWith("$changes")
+                && column.type.scalar().is(Kind.ENUM)
+                && !catalog().formerLabels(column.type.scalar()).isEmpty();
     }
 
     private Set<String> closedColumns(ObjectName name, Relation relation) {
@@ -310,7 +322,10 @@ this.pushesConditions = pushesConditions;
                 if (partitioned.contains(word)
                         && text.isKeyword(start - (text.at(start - 1).isSymbol("(") ? 2 : 1), "only")) {
                     throw new Declined("ONLY leaves out the partitions of " + word);
-                } else if ((text.at(start - 1).isSymbol("::") || text.at(index + 1).isSymbol("%") || (text.isKeyword(start - 1, "as") && text.at(index + 1).isSymbol(")")))
+                } else if ((text.at(start - 1).isSymbol("::")
+                                || text.at(index + 1).isSymbol("%")
+                                || (text.isKeyword(start - 1, "as")
+                                        && text.at(index + 1).isSymbol(")")))
                         && unreadable.stream().anyMatch(name -> name.name().equals(word))) {
                     throw new Declined("it lacks the columns of " + word);
                 }

@@ -52,8 +52,14 @@ public record SqlText(String sql, List<Token> tokens) {
     /** With spaces in place of a database's name before a schema's, since the companion's has another. */
     public SqlText withoutDatabase(String name) {
         var text = new StringBuilder(sql);
-        words().filter(index -> at(index).text().equals(name) && !at(index - 1).isSymbol(".") && at(index + 1).isSymbol(".") && at(index + 3).isSymbol("."))
-            .forEach(index -> text.replace(at(index).start(), at(index + 1).end(), " ".repeat(at(index + 1).end() - at(index).start())));
+        words().filter(index -> at(index).text().equals(name)
+                        && !at(index - 1).isSymbol(".")
+                        && at(index + 1).isSymbol(".")
+                        && at(index + 3).isSymbol("."))
+                .forEach(index -> text.replace(
+                        at(index).start(),
+                        at(index + 1).end(),
+                        " ".repeat(at(index + 1).end() - at(index).start())));
         return sql.contentEquals(text) ? this : of(text.toString());
     }
 

@@ -1,12 +1,11 @@
 package io.tidewater.companion.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
-import io.tidewater.base.Processes;
 import io.tidewater.base.PostgresPrograms;
+import io.tidewater.base.Processes;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -134,12 +133,15 @@ final class ServerProcess implements AutoCloseable {
 
     /** Resumes any of its processes that a signal has paused. */
     void wake() {
-List<String> paused = Stream.concat(Stream.of(supervisor.toHandle()), supervisor.descendants()).filter(Processes::isPaused).map(process -> Long.toString(process.pid())).toList();
-try {
-if (!paused.isEmpty()) {
-new ProcessBuilder("sh", "-c", "kill -CONT " + String.join(" ", paused)).start();
-}
-} catch (IOException e) {
+        List<String> paused = Stream.concat(Stream.of(supervisor.toHandle()), supervisor.descendants())
+                .filter(Processes::isPaused)
+                .map(process -> Long.toString(process.pid()))
+                .toList();
+        try {
+            if (!paused.isEmpty()) {
+                new ProcessBuilder("sh", "-c", "kill -CONT " + String.join(" ", paused)).start();
+            }
+        } catch (IOException e) {
             throw new ServerLost(e);
         }
     }

@@ -64,8 +64,7 @@ final class CommandRunner {
                         .map(setting -> List.of(setting.getKey(), setting.getValue(), ""))
                         .toList());
             case SessionCommand.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
-            case SessionCommand.DiscardTemporary _ ->
-                done("DISCARD TEMP", this::discardTemporary);
+            case SessionCommand.DiscardTemporary _ -> done("DISCARD TEMP", this::discardTemporary);
             case SessionCommand.Prepare(String name, var types, String sql) ->
                 done("PREPARE", () -> prepare(name, types, sql));
             case SessionCommand.Execute _ ->
@@ -110,9 +109,12 @@ final class CommandRunner {
         };
     }
 
-private void discardTemporary() {
-if (session.hasTemporaryTables()) { transaction.enterSession(); session.dropTemporaryTables(); }
-}
+    private void discardTemporary() {
+        if (session.hasTemporaryTables()) {
+            transaction.enterSession();
+            session.dropTemporaryTables();
+        }
+    }
 
     private void discardAll() {
         if (transaction.outlastsStatement()) {

@@ -48,10 +48,12 @@ public interface Session extends AutoCloseable {
     /** Forgets all that outlives a transaction, for {@code DISCARD ALL}. */
     default void discard() {}
 
-    default boolean hasTemporaryTables() { return false; }
+    default boolean hasTemporaryTables() {
+        return false;
+    }
 
-/** As part of the transaction. */
-default void dropTemporaryTables() {}
+    /** As part of the transaction. */
+    default void dropTemporaryTables() {}
 
     /** Called just before a transaction's first statement runs, when its mode can no longer change. */
     void begin(TransactionMode mode);

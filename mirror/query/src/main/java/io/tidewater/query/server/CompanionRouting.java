@@ -144,9 +144,7 @@ final class CompanionRouting {
             this.declaredTypes = declaredTypes;
             this.inMirror = inMirror;
             this.refusal = refusal;
-            first = inMirror != null
-                    ? inMirror
-                    : explaining(refusal, () -> statements.prepare(sql, declaredTypes));
+            first = inMirror != null ? inMirror : explaining(refusal, () -> statements.prepare(sql, declaredTypes));
             last = first;
         }
 

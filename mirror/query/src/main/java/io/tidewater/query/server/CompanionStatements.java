@@ -63,9 +63,9 @@ final class CompanionStatements {
 
     /** @throws Declined as its runs may too */
     Statement prepare(String sql, List<PgType> declaredTypes) {
-SqlText text = SqlText.of(sql).withoutDatabase(client.database());
+        SqlText text = SqlText.of(sql).withoutDatabase(client.database());
         TemporaryUse use = session.useIn(text);
-        
+
         if (use.writes() && use.copiesIn()) {
             return copyIn(text);
         }

@@ -195,10 +195,14 @@ final class QuerySession implements Session {
     }
 
     @Override
-    public boolean hasTemporaryTables() { return companion.hasTemporaryTables(); }
+    public boolean hasTemporaryTables() {
+        return companion.hasTemporaryTables();
+    }
 
-@Override
-public void dropTemporaryTables() { companion.dropTemporaryTables(); }
+    @Override
+    public void dropTemporaryTables() {
+        companion.dropTemporaryTables();
+    }
 
     @Override
     public void commit() {

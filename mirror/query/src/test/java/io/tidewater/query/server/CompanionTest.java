@@ -1,6 +1,5 @@
 package io.tidewater.query.server;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static java.util.stream.Collectors.joining;
@@ -21,6 +20,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -198,7 +198,8 @@ class CompanionTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "CREATE TEMP TABLE t AS "})
     void aStatementRunsAgainIfTheCompanionIsKilledUnderIt(String start) throws Exception {
-        try (Connection connection = server.connect(); Closeable _ = discarding(connection)) {
+        try (Connection connection = server.connect();
+                Closeable _ = discarding(connection)) {
             assertThat(rows(connection, RARE)).containsExactly("7");
             double starts = server.metrics.counter("companion_starts").count();
             var killed = new AtomicBoolean();
@@ -223,7 +224,8 @@ class CompanionTest {
     @Test
     void aTableMayBeNamedWithItsDatabase() throws SQLException {
         try (Connection connection = server.connect()) {
-            assertThat(rows(connection, RARE.replace("numbers", "\"live\".public.numbers"))).containsExactly("7");
+            assertThat(rows(connection, RARE.replace("numbers", "\"live\".public.numbers")))
+                    .containsExactly("7");
         }
     }
 

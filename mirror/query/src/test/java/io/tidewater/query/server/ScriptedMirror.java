@@ -164,7 +164,7 @@ final class ScriptedMirror implements Mirror {
         @Override
         public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
             scansPlanned.incrementAndGet();
-onScan.run();
+            onScan.run();
             return requests.stream()
                     .<Scan>map(request -> new WholeTable(filtered(contents.get(request.tableId()), request), request))
                     .toList();

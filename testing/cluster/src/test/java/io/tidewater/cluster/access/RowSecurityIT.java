@@ -69,7 +69,7 @@ class RowSecurityIT {
                 CREATE FUNCTION first_sale() RETURNS int STABLE SECURITY DEFINER RETURN (SELECT min(id) FROM sales WHERE id > 1 AND txt ~ '7');
                 CREATE FUNCTION is_shown(wanted int) RETURNS bool STABLE SECURITY DEFINER RETURN EXISTS (SELECT FROM sales WHERE id = wanted AND txt ~ '7');
                 GRANT SELECT ON sales, items, many TO alice; ANALYZE""");
-        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"), "companion.programs=off");
         cluster.awaitPostgres();
         URI url = URI.create(cluster.run("user add pool", "--as-source")
                 .succeeded()

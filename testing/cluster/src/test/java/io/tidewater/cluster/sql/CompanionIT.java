@@ -66,7 +66,8 @@ class CompanionIT {
             Eventually.until(
                     "capture has described the types",
                     () -> Stream.of(live, applied)
-                            .allMatch(mirror -> outcome(mirror, "SELECT (home).city, rest(1) FROM customers") instanceof List));
+                            .allMatch(mirror ->
+                                    outcome(mirror, "SELECT (home).city, rest(1) FROM customers") instanceof List));
         }
     }
 
@@ -219,7 +220,8 @@ class CompanionIT {
                 "CREATE TABLE lasting AS TABLE t",
                 "SELECT * INTO lasting FROM t",
                 "CREATE VIEW lasting AS TABLE t",
-                "CREATE RULE r AS ON UPDATE TO v DO INSTEAD INSERT INTO t VALUES (1)", "INSERT INTO v VALUES (50)"
+                "CREATE RULE r AS ON UPDATE TO v DO INSTEAD INSERT INTO t VALUES (1)",
+                "INSERT INTO v VALUES (50)"
             })
     void aWriteToAnythingButATemporaryTableIsRefused(String write) throws SQLException {
         try (Connection live = cluster.mirror("live")) {
