@@ -31,7 +31,7 @@ class ShapeLimitsTest {
 
     /** Takes hours for each row whose status is long, and no time for the others. */
     private static final String COSTLY =
-            "length(replace(repeat('a', length(%1$s) * 6000), repeat('a', length(%1$s) * 3000) || 'b', ''))";
+            "length(replace(repeat('a', length(%1$s) * 6000), repeat('a', length(%1$s) * 3000) || 'ba', ''))";
 
     private final ShopHistory history = new ShopHistory(new Random(1), 20);
     private final MirrorFollower follower = history.follower();
