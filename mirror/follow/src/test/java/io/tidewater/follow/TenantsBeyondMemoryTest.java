@@ -22,6 +22,7 @@ import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
+import io.tidewater.base.Position;
 import io.tidewater.follow.OrderBook.Row;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
@@ -33,14 +34,21 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Lineage;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
@@ -53,6 +61,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -249,6 +258,52 @@ class TenantsBeyondMemoryTest {
         node.step();
 
         assertThat(Scans.rows(invoices.get())).contains(moved.values());
+    }
+
+    @ParameterizedTest(name = "defined: {0}")
+    @ValueSource(booleans = {false, true})
+    void tenantsScansOfALongHistoryTakeTurnsFromWhenTheirIndexIsAskedFor(boolean defined) {
+        TableIndex index = book.index(ORDERS);
+        DataFile real = book.written
+                .state()
+                .table(ORDERS)
+                .files()
+                .firstEntry()
+                .getValue()
+                .file();
+        var history = new DataFile(
+                "history",
+                0,
+                1 << 30,
+                true,
+                0,
+                0,
+                100_000_000,
+                0,
+                real.keys(),
+                COLUMNS.stream()
+                        .map(id -> new ColumnStats(id, 0, 0, new Value.OfLong(0), new Value.OfLong(1000)))
+                        .toList());
+        long longAgo = -TimeUnit.DAYS.toMicros(1);
+        var lineage = new Lineage(0, Segment.Kind.INSERTS, new Position(0), new Position(0), longAgo, longAgo);
+        book.written.commit(List.of(
+                defined
+                        ? new Change.IndexRunRemoved(
+                                ORDERS, index.id(), index.runs().firstKey())
+                        : new Change.IndexDropped(ORDERS, index.id()),
+                new Change.FileAdded(
+                        ORDERS, new TargetFile(book.written.state().nextFileId(), history, Deletes.NONE, lineage))));
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        LongStream.range(0, 34).forEach(tenant -> scans(node, rowsOf(ORDERS, tenant, 0)));
+        node.step();
+        book.environment.sleep(Duration.ofSeconds(10));
+        long start = book.environment.nanoTime();
+
+        for (long tenant = TENANTS; tenant < TENANTS + 3; tenant++) {
+            assertThat(scans(node, rowsOf(ORDERS, tenant, 0))).allMatch(Scan::awaitsIndex);
+        }
+
+        assertThat(Duration.ofNanos(book.environment.nanoTime() - start)).hasSeconds(16);
     }
 
     @Test

@@ -21,6 +21,7 @@ public final class IndexDemand {
     /** Four times what a scan of history takes. */
     private static final long PAUSE_NANOS_PER_ROW = 80;
 
+    private static final long LONGEST_TURN_NANOS = Duration.ofSeconds(30).toNanos();
     private static final int MOST_WAITING_SCANS = 8;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -116,9 +117,22 @@ public final class IndexDemand {
         long now = environment.nanoTime();
         boolean free = now - nextPlannedNanos >= 0;
         if (free) {
-            nextPlannedNanos = now + PAUSE_NANOS_PER_ROW * rows;
+            nextPlannedNanos = now + Math.min(PAUSE_NANOS_PER_ROW * rows, LONGEST_TURN_NANOS);
         }
         return free;
+    }
+
+    /** Whether an index on the column was first wanted within the last minute. */
+    public synchronized boolean isNewlyWanted(int tableId, int columnId) {
+        long now = environment.nanoTime();
+        return tallies.entrySet().stream()
+                        .filter(entry -> entry.getKey().kind() == IndexRequest.Kind.WANT
+                                && entry.getKey().tableId() == tableId
+                                && entry.getKey().columnId() == columnId)
+                        .mapToLong(entry -> now - entry.getValue().firstNanos)
+                        .max()
+                        .orElse(Long.MAX_VALUE)
+                < REPEAT_NANOS;
     }
 
     /** The requests to send now. */

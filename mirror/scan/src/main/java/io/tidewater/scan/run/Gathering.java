@@ -137,8 +137,8 @@ public final class Gathering {
     }
 
     /** Whether that is large only because the index has yet to cover it. */
-    public boolean awaitsIndex() {
-        return AwaitedIndexes.replace(rest, parts);
+    boolean awaitsIndex() {
+        return sought.index != null && AwaitedIndexes.readsHistory(rest, parts, caches);
     }
 
     public boolean foundIndexDamaged() {
@@ -264,8 +264,16 @@ public final class Gathering {
     SplitScan scanOfRest(List<Column> output) {
         var scan = new SplitScan(
                 new Split(rest.table(), rest.filter(), output, rest.slices()), view, reading, ScanCounts.NONE);
-        AwaitedIndexes.delay(scan, parts, caches);
+        if (awaitsIndex()) {
+            scan.startAt(reading.storage().environment().nanoTime());
+        }
         return scan;
+    }
+
+    void awaitTurn() {
+        if (awaitsIndex()) {
+            AwaitedIndexes.awaitTurn(rest, parts, caches, reading);
+        }
     }
 
     <T> @Nullable T unlessStopped(Supplier<T> work) {
@@ -388,7 +396,7 @@ public final class Gathering {
         if (split.slices().isEmpty()) {
             return List.of();
         }
-        AwaitedIndexes.awaitTurn(split, parts, caches, reading);
+        awaitTurn();
         var writer = new ChunkWriter(sought.layout, dated);
         long written = split.slices().stream()
                 .mapToLong(slice -> slice.part().recency())

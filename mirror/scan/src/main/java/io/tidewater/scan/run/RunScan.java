@@ -94,6 +94,10 @@ final class RunScan implements TableScan {
                 .orElse(this);
     }
 
+    void awaitTurn() {
+        gathering.awaitTurn();
+    }
+
     boolean foundIndexDamaged() {
         return gathering.foundIndexDamaged();
     }

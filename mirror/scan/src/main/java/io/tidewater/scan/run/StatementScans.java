@@ -71,10 +71,12 @@ public final class StatementScans {
             statement.scans.add(sifted(reference.best(held != null ? held : reference.open()), requests.get(i)));
         }
         statement.reduce(reductions(requests, tables));
-        for (TableScan scan : statement.scans) {
-            if (scan instanceof SplitScan unfound) {
-                unfound.prefetchKeys();
+        for (int i = 0; i < requests.size(); i++) {
+            if (statement.scans.get(i) instanceof SplitScan unfound) {
+                statement.references.get(i).inTurn(unfound).prefetchKeys();
                 unfound.readAhead();
+            } else if (statement.scans.get(i) instanceof RunScan stored) {
+                stored.awaitTurn();
             }
         }
         for (int i = 0; i < requests.size(); i++) {
@@ -150,7 +152,7 @@ public final class StatementScans {
             List<Reduction> useful = new ArrayList<>();
             open.removeIf(reduction -> reduction.source() == source && useful.add(reduction));
             if (scans.get(source) instanceof SplitScan unfound && isFreeToFind(unfound, source)) {
-                scans.set(source, unfound.findAtMost(Long.MAX_VALUE));
+                scans.set(source, references.get(source).inTurn(unfound).findAtMost(Long.MAX_VALUE));
             } else if (scans.get(source) instanceof SplitScan unfound && isWorthFinding(unfound, useful)) {
                 scans.set(source, references.get(source).inTurn(unfound).findAtMost(MAX_JOIN_VALUES));
             } else if (scans.get(source) instanceof RunScan stored && hasLargerTarget(stored, useful)) {

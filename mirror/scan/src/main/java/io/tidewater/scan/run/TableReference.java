@@ -43,7 +43,7 @@ record TableReference(
             return indexed.get();
         }
         var scan = new SplitScan(split, view, reading, parts.allSkipped());
-        if (request.topN() == null) {
+        if (request.topN() == null && tenantColumnId.isEmpty()) {
             AwaitedIndexes.delay(scan, parts, caches);
         }
         return scan;
@@ -75,10 +75,13 @@ record TableReference(
         };
     }
 
-    /** For a scan whose rows are about to be found. */
+    /** For a scan whose rows are about to be read. A top-N may end early, so it waits only for an index that is certain. */
     SplitScan inTurn(SplitScan scan) {
-        if (tenantColumnId.isPresent()) {
+        if (tenantColumnId.isPresent()
+                && AwaitedIndexes.readsHistory(scan.split(), parts, caches)
+                && AwaitedIndexes.isComing(tenantColumnId.getAsInt(), request.topN() == null, parts, caches)) {
             AwaitedIndexes.awaitTurn(scan.split(), parts, caches, reading);
+            scan.startAt(caches.storage().environment().nanoTime());
         }
         return scan;
     }
@@ -123,7 +126,7 @@ record TableReference(
         if (indexed.isEmpty() && tenant != null) {
             indexed = IndexChoice.readKeysOfTenant(narrowed.split(), this, values, tenant);
         }
-        if (indexed.isEmpty()) {
+        if (indexed.isEmpty() && tenantColumnId.isEmpty()) {
             AwaitedIndexes.delay(narrowed, parts, caches);
         }
         return indexed.orElse(narrowed);

@@ -5,6 +5,7 @@ import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.chunk.ChunkWriter;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.index.Parents;
+import io.tidewater.scan.run.AwaitedIndexes;
 import io.tidewater.scan.run.Gathering;
 import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.split.Estimates;
@@ -126,7 +127,9 @@ final class SliceMaker {
         Gathering gathering = gathering(condition, rows, index, parents);
         Split rest = gathering.rest();
         long scanned = Math.min(rest.rows(), (long) Estimates.keysAskedFor(rest) * ParquetWriter.ROW_GROUP_ROWS);
-        if (scanned > Math.min(SCANNED_PER_GATHERED * limit.rows(), MOST_SCANNED) || gathering.awaitsIndex()) {
+        if (scanned > Math.min(SCANNED_PER_GATHERED * limit.rows(), MOST_SCANNED)
+                || (AwaitedIndexes.readsHistory(rest, parts, caches)
+                        && (index != null || AwaitedIndexes.isComing(column.id(), true, parts, caches)))) {
             return null;
         }
         origin = gathering.describe();
