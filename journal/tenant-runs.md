@@ -55,7 +55,7 @@ What it misses, queries ask for a few seconds later.
 
 ## At 2 TB
 
-A `RunPlanner.Job` is plain data, as is each load within it, so either can be posted to standbys as compactions are. It would have to carry the ancestors' files. A job covers up to 48 loads, and runs stop growing at 64 jobs.
+Building and merging have since been [spread over all apply nodes](spread-builds.md), which changed how runs are merged.
 
 ## An independent try
 

@@ -93,7 +93,7 @@ class DividedMergesTest {
                                     LongVector.of(ids),
                                     values.build(),
                                     LongVector.of(
-                                            random.longs(ids.length, 0, 1000).toArray())),
+                                            random.longs(ids.length, 0, seed % 3 == 0 ? 1 : 1000).toArray())),
                             operations)));
             if (round == firstIndexed) {
                 IndexRequests.send(

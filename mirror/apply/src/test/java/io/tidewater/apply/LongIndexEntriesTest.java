@@ -1,5 +1,10 @@
 package io.tidewater.apply;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.state.IndexRun;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
@@ -68,6 +73,23 @@ class LongIndexEntriesTest {
                 .isLessThan(512 << 10);
         assertThat(pages.stream().map(RowDigest::of).reduce(RowDigest::plus))
                 .isEqualTo(mirror.read(DOCS).stream().map(RowDigest::of).reduce(RowDigest::plus));
+    }
+
+    @Test
+    void pagesAreSmallHoweverManyColumnsTheyHave() {
+        List<Column> columns = IntStream.rangeClosed(1, 100).mapToObj(id -> new Column(id, "c" + id, ColumnType.of(ColumnType.Kind.BIGINT), false)).toList();
+        var wide = new TableSchema(2, 1, "public", "wide", columns, List.of(1));
+        int rows = 5000;
+        List<ColumnVector> values = new ArrayList<>(Collections.nCopies(columns.size(), LongVector.repeat(7, rows)));
+        values.set(0, LongVector.of(LongStream.range(0, rows).toArray()));
+        mirror.batches.define(List.of(wide));
+        mirror.batches.publish(List.of(), List.of(mirror.batches.changes(wide, new RowBlock(values), IntStream.range(0, rows).map(_ -> Operation.INSERT.ordinal()).toArray())));
+        IndexRequests.send(mirror.clock, mirror.objects, IndexRequest.create(2, 2, columns.stream().map(Column::id).toList()));
+        mirror.round();
+
+        assertThat(mirror.pages(mirror.state().table(2).indexes().firstEntry().getValue(), IndexRun::parts, columns))
+                .isNotEmpty()
+                .allMatch(page -> page.retainedBytes() <= 1 << 20);
     }
 
     @Test

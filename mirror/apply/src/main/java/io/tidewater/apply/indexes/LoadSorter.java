@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * then gathers one short range of keys after another from all blocks, so that its work stays in the processor's caches.
  */
 final class LoadSorter {
-    private static final int ROWS_PER_SAMPLE = 256;
+    private static final int SAMPLES_PER_RANGE = 64;
 
     /** A range takes about this share of what one thread may sort. */
     private static final int RANGE_SHARE = 16;
@@ -37,7 +37,7 @@ final class LoadSorter {
 
     private record SortedBlock(RowBlock entries, Keys keys) {}
 
-    private record Sample(Key key, Key value) {}
+    private record Sample(SortedBlock block, int row) {}
 
     private final Workbench bench;
     private final EntryLayout layout;
@@ -74,7 +74,7 @@ final class LoadSorter {
                 .computeAside(shares, threads, ranges -> {
                     boolean isLast = ranges.getLast() == cuts.size();
                     var writer = new PartWriter(bench, layout, isLast ? last : new Outputs(bench, names));
-                    ranges.forEach(range -> gather(cuts, range).ifPresent(writer::add));
+                    ranges.forEach(range -> gather(cuts, range, writer));
                     return isLast ? writer.finish() : writer.finishAndStore();
                 })
                 .stream()
@@ -85,33 +85,47 @@ final class LoadSorter {
     /** Where each of about so many ranges but the first begins. Only a value with many entries is cut in two. */
     private List<Key> cuts(long ranges) {
         List<Sample> samples = new ArrayList<>();
+        long rows = blocks.stream().mapToLong(block -> block.entries.size()).sum();
+        // It is odd, so that blocks of one size are sampled at different places.
+        int stride = (int) (rows / Math.max(1, SAMPLES_PER_RANGE * ranges)) | 1;
         int row = 0;
         for (SortedBlock block : ranges > 1 ? blocks : List.<SortedBlock>of()) {
-            // The step is odd, so that blocks of one size are sampled at different places.
-            for (; row < block.entries.size(); row += ROWS_PER_SAMPLE + 1) {
-                samples.add(new Sample(block.keys.key(row), layout.valueKey(block.entries, row)));
+            
+            for (; row < block.entries.size(); row += stride) {
+                samples.add(new Sample(block, row));
             }
             row -= block.entries.size();
         }
-        samples.sort(Comparator.comparing(Sample::key));
+        samples.sort((one, other) -> one.block.keys.compare(one.row, other.block.keys, other.row));
         Set<Key> cuts = new TreeSet<>();
         int step = Math.max(2, (int) (samples.size() / Math.max(1, ranges)));
         for (int at = step; at < samples.size(); at += step) {
             Sample sample = samples.get(at);
-            cuts.add(sample.value.equals(samples.get(at - step / 2).value) ? sample.key : sample.value);
+            Sample before = samples.get(at - step / 2);
+            Key value = layout.valueKey(sample.block.entries, sample.row);
+            cuts.add(value.equals(layout.valueKey(before.block.entries, before.row)) ? sample.block.keys.key(sample.row) : value);
         }
         return List.copyOf(cuts);
     }
 
-    private Optional<RowPicks> gather(List<Key> cuts, int range) {
+    /** Any number of entries may have the key at which a range begins. Those need no sorting, and so are never copied together. */
+    private void gather(List<Key> cuts, int range, PartWriter writer) {
         List<RowBlock> slices = new ArrayList<>();
         for (SortedBlock block : blocks) {
             int from = range == 0 ? 0 : block.keys.lowerBound(cuts.get(range - 1));
+            boolean hasFirstKey = range > 0 && from < block.keys.size() && block.keys.compare(from, cuts.get(range - 1)) == 0;
+            if (hasFirstKey) {
+                int end = block.keys.upperBound(cuts.get(range - 1));
+                writer.add(RowPicks.of(block.entries.slice(from, end)));
+                from = end;
+            }
             int to = range == cuts.size() ? block.keys.size() : block.keys.lowerBound(cuts.get(range));
             if (from < to) {
                 slices.add(block.entries.slice(from, to));
             }
         }
-        return slices.isEmpty() ? Optional.empty() : Optional.of(layout.inOrder(RowBlock.concat(slices)));
+        if (!slices.isEmpty()) {
+            writer.add(layout.inOrder(RowBlock.concat(slices)));
+        }
     }
 }

@@ -80,9 +80,15 @@ final class PartMerger {
                 range.cut(Lists.transform(pages, Page::bounds), order, Math.ceilDiv(bytes, sectionBytes)).stream()
                         .flatMap(some -> sections(some, pages, sectionBytes))
                         .toList();
-        return bench.computeAside(sections, threads, this::write).stream()
+        return bench.computeAside(sections, Math.clamp(bench.limits().loadBytes() / threadBytes(), 1, threads), this::write).stream()
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    /** The most that a thread holds: what it has fetched and encoded, and a decoded page of each input. */
+    private long threadBytes() {
+        return bench.limits().taskBytes() / 3
+                + inputs.stream().mapToLong(input -> input.parts.stream().mapToInt(DataFile::groupBytes).max().orElse(0)).sum();
     }
 
     /** By input, and in each one's order. */
