@@ -58,7 +58,7 @@ With 90% amendments most of it follows from compaction, whose node indexes its o
 
 ## Labels
 
-A load's parents are sought by their exact keys, where these are integers, so a file of old amended rows no longer matches every parent file. Apply logs a load that lacks 100 parents, and logged none on a lived-in history of 75M rows, nor in the first third of one of two billion.
+A load's parents are sought by their exact keys, where these are integers, so a file of old amended rows no longer matches every parent file. Apply logs a load that lacks 100 parents, and logged none in the first builds of lived-in histories of 75M and of two billion rows.
 A merge no longer labels anew, which would mean reading the files. So a run records when its oldest labels were found: the purge goes by that, and readers skip the links for parents that have not changed since.
 A compaction's output can hold children whose parent was deleted while it ran. Those lie under no tenant, and are deleted rows already.
 
@@ -74,5 +74,8 @@ At two billion rows that took under three seconds. A node's first seconds also a
 
 ## At a tenth
 
-Four apply nodes of 8 cores, beside queries that flooded the store, in a run that was not finished. Shipments were covered after 32 s and invoices after 42. Line items followed at 14M rows a second, with 3 to 5.7 of each node's cores busy.
-At that pace eight nodes would cover the full size in about 12 minutes, and the merges would add three.
+One run, on four apply nodes of 8 cores, beside queries that flooded the store. Shipments were covered after 32 s and invoices after 42. The 1.8 billion line items followed at 14 to 17M rows a second, with 3 to 5.7 of each node's cores busy,
+and were covered after 166 s by 124 runs of 32 GB. Their merge into one run of 29 GB ended after 316 s at most. Six of its jobs failed while the store had no leader, and were done again.
+
+The merge waited for the store, which could serve about 8,000 requests a second. Each thread read half a megabyte of each input. A job's threads now share requests of up to 4 MB, which by arithmetic is a quarter as many in all,
+and a node keeps at most 32 reads and 4 uploads open. Neither change was in that run.

@@ -92,8 +92,8 @@ class DividedMergesTest {
                             RowBlock.of(
                                     LongVector.of(ids),
                                     values.build(),
-                                    LongVector.of(
-                                            random.longs(ids.length, 0, seed % 3 == 0 ? 1 : 1000).toArray())),
+                                    LongVector.of(random.longs(ids.length, 0, seed % 3 == 0 ? 1 : 1000)
+                                            .toArray())),
                             operations)));
             if (round == firstIndexed) {
                 IndexRequests.send(

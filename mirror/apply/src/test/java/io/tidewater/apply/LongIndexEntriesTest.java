@@ -1,10 +1,5 @@
 package io.tidewater.apply;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.tidewater.table.vector.ColumnVector;
-import io.tidewater.table.state.IndexRun;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
@@ -16,13 +11,17 @@ import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -77,14 +76,26 @@ class LongIndexEntriesTest {
 
     @Test
     void pagesAreSmallHoweverManyColumnsTheyHave() {
-        List<Column> columns = IntStream.rangeClosed(1, 100).mapToObj(id -> new Column(id, "c" + id, ColumnType.of(ColumnType.Kind.BIGINT), false)).toList();
+        List<Column> columns = IntStream.rangeClosed(1, 100)
+                .mapToObj(id -> new Column(id, "c" + id, ColumnType.of(ColumnType.Kind.BIGINT), false))
+                .toList();
         var wide = new TableSchema(2, 1, "public", "wide", columns, List.of(1));
         int rows = 5000;
         List<ColumnVector> values = new ArrayList<>(Collections.nCopies(columns.size(), LongVector.repeat(7, rows)));
         values.set(0, LongVector.of(LongStream.range(0, rows).toArray()));
         mirror.batches.define(List.of(wide));
-        mirror.batches.publish(List.of(), List.of(mirror.batches.changes(wide, new RowBlock(values), IntStream.range(0, rows).map(_ -> Operation.INSERT.ordinal()).toArray())));
-        IndexRequests.send(mirror.clock, mirror.objects, IndexRequest.create(2, 2, columns.stream().map(Column::id).toList()));
+        mirror.batches.publish(
+                List.of(),
+                List.of(mirror.batches.changes(
+                        wide,
+                        new RowBlock(values),
+                        IntStream.range(0, rows)
+                                .map(_ -> Operation.INSERT.ordinal())
+                                .toArray())));
+        IndexRequests.send(
+                mirror.clock,
+                mirror.objects,
+                IndexRequest.create(2, 2, columns.stream().map(Column::id).toList()));
         mirror.round();
 
         assertThat(mirror.pages(mirror.state().table(2).indexes().firstEntry().getValue(), IndexRun::parts, columns))

@@ -85,9 +85,10 @@ record Ancestry(List<Step> steps) {
         }
         if (links.open() >= MANY_MISSING) {
             LOG.info(
-                    "The children of {} parents that were not found in {} lie under no tenant",
+                    "The children of {} parents that were not found by {}.{} lie under no tenant",
                     links.open(),
-                    steps.getFirst().table.schema().name());
+                    steps.getFirst().table.schema().name(),
+                    steps.getFirst().join.name());
         }
         if (steps.size() > 1) {
             new Ancestry(steps.subList(1, steps.size()))

@@ -1,11 +1,13 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Extent;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,10 @@ record BoundedFile(
         return IndexPages.pages(part, IndexPages.directoryOf(part).read(bench.environment(), bench.store())).stream()
                 .map(page -> of(page, sorted))
                 .toList();
+    }
+
+    Extent extent() {
+        return Inputs.extent(file);
     }
 
     long bytes() {

@@ -11,9 +11,7 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
@@ -90,7 +88,7 @@ final class LoadSorter {
         int stride = (int) (rows / Math.max(1, SAMPLES_PER_RANGE * ranges)) | 1;
         int row = 0;
         for (SortedBlock block : ranges > 1 ? blocks : List.<SortedBlock>of()) {
-            
+
             for (; row < block.entries.size(); row += stride) {
                 samples.add(new Sample(block, row));
             }
@@ -103,7 +101,10 @@ final class LoadSorter {
             Sample sample = samples.get(at);
             Sample before = samples.get(at - step / 2);
             Key value = layout.valueKey(sample.block.entries, sample.row);
-            cuts.add(value.equals(layout.valueKey(before.block.entries, before.row)) ? sample.block.keys.key(sample.row) : value);
+            cuts.add(
+                    value.equals(layout.valueKey(before.block.entries, before.row))
+                            ? sample.block.keys.key(sample.row)
+                            : value);
         }
         return List.copyOf(cuts);
     }
@@ -113,7 +114,8 @@ final class LoadSorter {
         List<RowBlock> slices = new ArrayList<>();
         for (SortedBlock block : blocks) {
             int from = range == 0 ? 0 : block.keys.lowerBound(cuts.get(range - 1));
-            boolean hasFirstKey = range > 0 && from < block.keys.size() && block.keys.compare(from, cuts.get(range - 1)) == 0;
+            boolean hasFirstKey =
+                    range > 0 && from < block.keys.size() && block.keys.compare(from, cuts.get(range - 1)) == 0;
             if (hasFirstKey) {
                 int end = block.keys.upperBound(cuts.get(range - 1));
                 writer.add(RowPicks.of(block.entries.slice(from, end)));

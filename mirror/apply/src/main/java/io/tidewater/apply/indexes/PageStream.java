@@ -30,6 +30,20 @@ final class PageStream extends AbstractIterator<PageStream.Page> {
     /** It waits for the first window. */
     PageStream(Workbench bench, List<BoundedFile> pages, long windowBytes) {
         this.bench = bench;
+        windows = windows(pages, windowBytes).iterator();
+        current = fetchNext();
+        ahead = CompletableFuture.supplyAsync(
+                this::fetchNext, bench.environment().io());
+    }
+
+    /** Fetches pages of any runs all at once. */
+    static List<Page> fetchAll(Workbench bench, List<BoundedFile> pages, long windowBytes) {
+        return bench.request(windows(pages, windowBytes), window -> fetch(bench, window)).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<List<BoundedFile>> windows(List<BoundedFile> pages, long windowBytes) {
         List<List<BoundedFile>> cut = new ArrayList<>();
         for (BoundedFile page : pages) {
             if (cut.isEmpty() || !joins(cut.getLast(), page.file(), windowBytes)) {
@@ -37,10 +51,7 @@ final class PageStream extends AbstractIterator<PageStream.Page> {
             }
             cut.getLast().add(page);
         }
-        windows = cut.iterator();
-        current = fetchNext();
-        ahead = CompletableFuture.supplyAsync(
-                this::fetchNext, bench.environment().io());
+        return cut;
     }
 
     private static boolean joins(List<BoundedFile> window, DataFile page, long windowBytes) {
@@ -68,10 +79,10 @@ final class PageStream extends AbstractIterator<PageStream.Page> {
 
     /** Only one runs at a time, so it has the windows to itself. */
     private Iterator<Page> fetchNext() {
-        if (!windows.hasNext()) {
-            return Collections.emptyIterator();
-        }
-        List<BoundedFile> pages = windows.next();
+        return windows.hasNext() ? fetch(bench, windows.next()).iterator() : Collections.emptyIterator();
+    }
+
+    private static List<Page> fetch(Workbench bench, List<BoundedFile> pages) {
         DataFile first = pages.getFirst().file();
         byte[] bytes = new Extent(
                         first.object(),
@@ -80,6 +91,6 @@ final class PageStream extends AbstractIterator<PageStream.Page> {
                 .read(bench.environment(), bench.store());
         return pages.stream()
                 .map(page -> new Page(page, ByteSource.of(bytes, page.file().offset() - first.offset())))
-                .iterator();
+                .toList();
     }
 }

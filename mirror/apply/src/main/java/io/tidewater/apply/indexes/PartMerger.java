@@ -3,7 +3,9 @@ package io.tidewater.apply.indexes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
@@ -14,10 +16,13 @@ import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.state.Extent;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -49,7 +54,15 @@ final class PartMerger {
     private record Page(int input, BoundedFile bounds) {}
 
     /** What one thread merges into parts of its own. */
-    private record Section(ValueRange range, List<Page> pages) {}
+    private record Section(ValueRange range, List<Page> pages) {
+        long bytes() {
+            return pages.stream().mapToLong(page -> page.bounds.bytes()).sum();
+        }
+
+        boolean hasSmallReads() {
+            return bytes() < pages.stream().map(Page::input).distinct().count() * MOST_WINDOW_BYTES / 2;
+        }
+    }
 
     private static final int MOST_WINDOW_BYTES = 4 << 20;
 
@@ -80,15 +93,44 @@ final class PartMerger {
                 range.cut(Lists.transform(pages, Page::bounds), order, Math.ceilDiv(bytes, sectionBytes)).stream()
                         .flatMap(some -> sections(some, pages, sectionBytes))
                         .toList();
-        return bench.computeAside(sections, Math.clamp(bench.limits().loadBytes() / threadBytes(), 1, threads), this::write).stream()
+        Map<Extent, PageStream.Page> fetched = fetchTogether(sections, pages);
+        long room = bench.limits().loadBytes()
+                - fetched.keySet().stream().mapToLong(Extent::length).sum();
+        return bench
+                .computeAside(
+                        sections, Math.clamp(room / threadBytes(), 1, threads), section -> write(section, fetched))
+                .stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
+    /** With many inputs a section has little of each, but its neighbours' pages follow its own. So they share requests, as far as memory allows. */
+    private Map<Extent, PageStream.Page> fetchTogether(List<Section> sections, List<Page> all) {
+        Set<Extent> wanted = new HashSet<>();
+        long room = bench.limits().loadBytes() / 2;
+        for (Section section : sections) {
+            if (section.hasSmallReads() && section.bytes() <= room) {
+                room -= section.bytes();
+                section.pages.forEach(page -> wanted.add(page.bounds.extent()));
+            }
+        }
+        List<BoundedFile> pages = all.stream()
+                .map(Page::bounds)
+                .filter(page -> wanted.contains(page.extent()))
+                .toList();
+        return PageStream.fetchAll(bench, pages, MOST_WINDOW_BYTES).stream()
+                .collect(Collectors.toMap(page -> page.bounds().extent(), page -> page));
+    }
+
     /** The most that a thread holds: what it has fetched and encoded, and a decoded page of each input. */
     private long threadBytes() {
-        return bench.limits().taskBytes() / 3
-                + inputs.stream().mapToLong(input -> input.parts.stream().mapToInt(DataFile::groupBytes).max().orElse(0)).sum();
+        return bench.limits().taskBytes() / 4
+                + inputs.stream()
+                        .mapToLong(input -> input.parts.stream()
+                                .mapToInt(DataFile::groupBytes)
+                                .max()
+                                .orElse(0))
+                        .sum();
     }
 
     /** By input, and in each one's order. */
@@ -131,7 +173,7 @@ final class PartMerger {
         return page.onlyValue().filter(_ -> PartWriter.isHalfFull(bench.limits(), layout, page.file()));
     }
 
-    private List<DataFile> write(Section section) {
+    private List<DataFile> write(Section section, Map<Extent, PageStream.Page> fetched) {
         var writer = new PartWriter(bench, layout, new Outputs(bench, names));
         List<List<Page>> byInput = List.copyOf(section.pages.stream()
                 .collect(Collectors.groupingBy(Page::input, TreeMap::new, Collectors.toList()))
@@ -141,7 +183,11 @@ final class PartMerger {
                 byInput,
                 REQUESTS_AT_ONCE,
                 pages -> new Cursor(
-                        new PageStream(bench, Lists.transform(pages, Page::bounds), windowBytes),
+                        pages.stream().allMatch(page -> fetched.containsKey(page.bounds.extent()))
+                                ? pages.stream()
+                                        .map(page -> requireNonNull(fetched.get(page.bounds.extent())))
+                                        .iterator()
+                                : new PageStream(bench, Lists.transform(pages, Page::bounds), windowBytes),
                         inputs.get(pages.getFirst().input).adoption,
                         section.range,
                         writer));
@@ -172,14 +218,14 @@ final class PartMerger {
 
     /** How far one input has been read. */
     private final class Cursor {
-        private final PageStream pages;
+        private final PeekingIterator<PageStream.Page> pages;
         private final Adoption adoption;
         private final ValueRange range;
         private final PartWriter writer;
         private @Nullable RowBlock rest;
 
-        Cursor(PageStream pages, Adoption adoption, ValueRange range, PartWriter writer) {
-            this.pages = pages;
+        Cursor(Iterator<PageStream.Page> pages, Adoption adoption, ValueRange range, PartWriter writer) {
+            this.pages = Iterators.peekingIterator(pages);
             this.adoption = adoption;
             this.range = range;
             this.writer = writer;

@@ -24,7 +24,7 @@ final class PartWriter {
     private static final int MOST_PAGE_ROWS = 8192;
     private static final int LEAST_PAGE_ROWS = 8;
     private static final int MOST_PAGE_STRING_BYTES = 256 << 10;
-private static final int MOST_PAGE_VALUES = 16 * MOST_PAGE_ROWS;
+    private static final int MOST_PAGE_VALUES = 16 * MOST_PAGE_ROWS;
 
     /** A shared page is full at so many bytes, decoded, for each row that the largest may have: 64 kB. */
     private static final int SHARED_BYTES_PER_ROW = 8;
@@ -52,7 +52,7 @@ private static final int MOST_PAGE_VALUES = 16 * MOST_PAGE_ROWS;
         this.outputs = outputs;
         page = new ParquetWriter(layout.columns(), List.of(layout.sortColumn().id()));
         pageRows = pageRows(bench.limits(), layout.columns().size());
-sharedBytes = (long) SHARED_BYTES_PER_ROW * pageRows(bench.limits(), 1);
+        sharedBytes = (long) SHARED_BYTES_PER_ROW * pageRows(bench.limits(), 1);
         part = new IndexPages(layout.bounded());
     }
 
@@ -62,7 +62,8 @@ sharedBytes = (long) SHARED_BYTES_PER_ROW * pageRows(bench.limits(), 1);
     }
 
     private static int pageRows(Limits limits, int columns) {
-return Math.clamp(Math.min(limits.fileBytes() / 512, MOST_PAGE_VALUES / columns), LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
+        return Math.clamp(
+                Math.min(limits.fileBytes() / 512, MOST_PAGE_VALUES / columns), LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
     }
 
     /** The parts are stored once the outputs are finished. */
