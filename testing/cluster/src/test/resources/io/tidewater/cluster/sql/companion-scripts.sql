@@ -20,6 +20,7 @@ SET TimeZone = 'Asia/Kolkata' ;; SELECT at, hashtext('') FROM orders WHERE at >=
 SET IntervalStyle = sql_standard ;; SELECT took, hashtext('') FROM orders WHERE id < 4 ORDER BY 1
 SELECT (SELECT max(hashint8(o.id)) FROM orders o WHERE o.customer = c.id) FROM customers c ORDER BY id
 SELECT (SELECT min(total) FROM orders o WHERE o.id = abs(hashint4(c.id)) % 50) FROM customers c WHERE id < 4 ORDER BY id
+SELECT * FROM (SELECT id, jsonb_agg(n) FROM customers, jsonb_path_query(attrs, '$.items[*].n') n GROUP BY id OFFSET 0) s ORDER BY id
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT twice FROM r JOIN customers ON id = n) SELECT hashint4(n) FROM r
 SELECT hashint4(id) FROM events_low ORDER BY id ;; SELECT sum(hashint4(id)) FROM events
 SELECT hashint8(id), total FROM large ORDER BY id ;; SELECT * FROM plans ORDER BY id
