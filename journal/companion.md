@@ -42,7 +42,7 @@ Medians, with PostgreSQL 18 and a table of 2M rows with a `jsonb` column. The ma
 | 5,000 lookups by key from PL/pgSQL | 0.99 s | 21 ms |
 | `CREATE TEMP TABLE AS` of all rows | 4.3 s | 0.58 s |
 
-After those it held 34 MB of memory and 58 MB of disk. Of the queries in `refused.sql` that `DialectIT` runs, only the one with `UESCAPE` is still refused, by the node's lexer.
+After those it held 34 MB of memory and 58 MB of disk. Of the queries in `refused.sql` that `DialectIT` runs, two still fail. The node's lexer refuses `UESCAPE`, and a division that an earlier condition guards can get `22012`, which is no refusal and so never reaches the companion.
 
 ## What went wrong
 

@@ -45,8 +45,8 @@ final class ServerProcess implements AutoCloseable {
             "jit=off",
             // It has no statistics of the mirror's tables, and these plans cost the most when the estimate is too low.
             "enable_nestloop=off",
-// Grouping by a hash keeps each group's rows in their order, as the source's index on the key would.
-"enable_sort=off",
+            // Grouping by a hash keeps each group's rows in their order, as the source's index on the key would.
+            "enable_sort=off",
             // So a statement fails if it needs a default that the session has not given it.
             "default_text_search_config=pg_catalog.unknown",
             "log_min_messages=fatal",

@@ -59,8 +59,11 @@ class DialectIT {
             verdicts.save(Path.of(
                     "target", "differential", "%s-%s-%s.txt".formatted(name, zone.replaceFirst(".*/", ""), executor)));
             assertThat(verdicts.wrong()).isEmpty();
-            // The companion answers what the dialect refuses, if the node can split it into tokens.
-            assertThat(verdicts.refusedQueries()).allMatch(query -> query.contains(" UESCAPE "));
+            assertThat(verdicts.refusedQueries()).isSubsetOf(Corpus.refusedAmong(queries, zone));
+            // The companion answers what gets 0A000 from the dialect, if the node can split it into tokens.
+            assertThat(verdicts.refused())
+                    .filteredOn(report -> report.contains("0A000"))
+                    .allMatch(report -> report.contains(" UESCAPE "));
             return verdicts;
         }
     }
