@@ -94,6 +94,7 @@ public final class Translator {
                     query.columns(),
                     query.guarded(),
                     !Barrier.allIn(query.plan()).isEmpty(),
+                    query.policiesReadTables(),
                     request.catalog()::appliesFilters,
                     0);
         } catch (StackOverflowError e) {
@@ -139,7 +140,15 @@ public final class Translator {
 
     /** Of a plan that was made from a translated one, with the same parameters. It keeps that one's result columns. */
     public static Translation derived(Translation from, Plan.Select plan, Predicate<Relation.Table> appliesFilters) {
-        return write(plan, from.parameterTypes(), from.columns(), from.guarded(), from.hidesRows(), appliesFilters, 0);
+        return write(
+                plan,
+                from.parameterTypes(),
+                from.columns(),
+                from.guarded(),
+                from.hidesRows(),
+                from.policiesReadTables(),
+                appliesFilters,
+                0);
     }
 
     /**
@@ -156,6 +165,7 @@ public final class Translator {
                         from.columns(),
                         from.guarded(),
                         from.hidesRows(),
+                        from.policiesReadTables(),
                         appliesFilters,
                         attempts))
                 : Optional.empty();
@@ -167,6 +177,7 @@ public final class Translator {
             List<ResultColumn> columns,
             List<Relation> guarded,
             boolean hidesRows,
+            boolean policiesReadTables,
             Predicate<Relation.Table> appliesFilters,
             int attempt) {
         Plan.Select narrowed = ScanFilters.apply(plan, appliesFilters);
@@ -192,6 +203,7 @@ public final class Translator {
                 scanPlans,
                 guarded,
                 hidesRows,
+                policiesReadTables,
                 written.isVolatile(),
                 execution -> bind(Evaluator.of(execution), parameters, hints));
     }

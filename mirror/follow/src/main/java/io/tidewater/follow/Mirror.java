@@ -5,6 +5,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
 import java.time.Duration;
@@ -57,6 +58,17 @@ public interface Mirror {
      */
     default Optional<Snapshot> at(Database database, Stamp stamp, Cancellation cancellation) {
         return latest(database).filter(latest -> latest.stamp().equals(stamp));
+    }
+
+    /**
+     * The tables at a place that this node has reached. For a time that has only just passed, it waits a few seconds.
+     *
+     * @throws ReadException if the place is too old, still to come, or cannot be shown exactly
+     */
+    default Snapshot asOf(Database database, AsOf asOf, Cancellation cancellation) {
+        return latest(database)
+                .filter(latest -> asOf.equals(new AsOf.AtPosition(latest.position())))
+                .orElseThrow(() -> new ReadException(ReadException.Reason.NO_SUCH_POSITION, asOf + " is not at hand"));
     }
 
     /**

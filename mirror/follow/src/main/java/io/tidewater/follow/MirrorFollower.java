@@ -29,6 +29,7 @@ import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
@@ -77,6 +78,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     private final Environment environment;
     private final Follower follower;
     private final ProvenReads reads;
+    private final PastReads pastReads;
     private final Optional<Agreeing> agreeing;
     private final Duration idlePeriod;
     private final Map<String, String> failures = new ConcurrentSkipListMap<>();
@@ -97,6 +99,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         this.environment = environment;
         follower = new Follower(environment, store, mirror, options, peering.isPresent());
         reads = new ProvenReads(follower, environment, options);
+        pastReads = new PastReads(reads, environment);
         agreeing = peering.map(given -> {
             var log = new MembershipLog(store, environment);
             var agreement = new Agreement(given.self, follower.tails(), given.peers, log, environment);
@@ -278,6 +281,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             var _ = begin(database, new ReadOptions(Position.ZERO, null, false, cancellation))
                     .confirm();
         }
+    }
+
+    @Override
+    public Snapshot asOf(Database database, AsOf asOf, Cancellation cancellation) {
+        return pastReads.at(database, asOf, cancellation);
     }
 
     @Override

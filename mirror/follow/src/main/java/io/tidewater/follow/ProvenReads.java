@@ -89,13 +89,16 @@ final class ProvenReads {
 
     /** How long ago the source last held nothing beyond the snapshot, if its clock and this node's agree. */
     Duration staleness(MirrorSnapshot snapshot) {
-        // While the source is idle, heartbeats refresh live alone.
-        Instant freshAsOf = follower.confirmed(Database.LIVE)
+        return Duration.between(freshAsOf(snapshot), environment.now());
+    }
+
+    /** While the source is idle, heartbeats refresh {@code live} alone. */
+    Instant freshAsOf(MirrorSnapshot snapshot) {
+        return follower.confirmed(Database.LIVE)
                 .filter(live -> live.position().equals(snapshot.position()))
                 .map(MirrorSnapshot::freshAsOf)
                 .filter(snapshot.freshAsOf()::isBefore)
                 .orElse(snapshot.freshAsOf());
-        return Duration.between(freshAsOf, environment.now());
     }
 
     private Read locate(Database database, ReadOptions options, Duration limit) {

@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import io.tidewater.base.Position;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
@@ -28,6 +29,12 @@ final class RecentSnapshots {
             }
         }
         newestFirst = kept;
+    }
+
+    Optional<MirrorSnapshot> find(Position position) {
+        return newestFirst.stream()
+                .filter(snapshot -> snapshot.position().equals(position))
+                .findFirst();
     }
 
     Optional<Snapshot> find(Stamp stamp) {

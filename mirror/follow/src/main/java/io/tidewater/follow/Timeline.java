@@ -6,6 +6,8 @@ import io.tidewater.follow.ProvenAges.Moment;
 import io.tidewater.follow.agree.Tail;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.History;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Schemas;
@@ -39,6 +41,7 @@ final class Timeline {
     private final ConfirmedSnapshot genuineApplied;
     private final RecentSnapshots recentLive = new RecentSnapshots(2 * PASSED_BATCHES);
     private final RecentSnapshots recentApplied = new RecentSnapshots(2);
+    private final PastSnapshots past;
     private final HeadCheck metalog;
     private final HeadCheck versions;
     private volatile History history;
@@ -61,6 +64,7 @@ final class Timeline {
         maxBatchBytes = options.batchBytes();
         this.environment = environment;
         this.caches = caches;
+        past = new PastSnapshots(reader, metalogChain, caches, options);
         adoptedNanos = environment.nanoTime();
         newestVersion = reader.poll();
         newestVersionEntry = reader.lastEntry();
@@ -131,6 +135,15 @@ final class Timeline {
         return database == Database.LIVE ? recentLive : recentApplied;
     }
 
+    /** At a place that a confirmed commit has passed. Peers know one of the last few seconds by its stamp. */
+    MirrorSnapshot passed(AsOf asOf, Cancellation cancellation) {
+        History now = history;
+        Optional<MirrorSnapshot> recent =
+                asOf instanceof AsOf.AtPosition(Position position) ? recentLive.find(position) : Optional.empty();
+        return recent.filter(snapshot -> past.isRetained(snapshot.state().clockMillis(), now.version()))
+                .orElseGet(() -> past.at(asOf, now, cancellation));
+    }
+
     /** The newest that is confirmed. */
     ConfirmedSnapshot.Served served(Database database) {
         return (database == Database.LIVE ? genuineLive : genuineApplied).served();
@@ -160,6 +173,11 @@ final class Timeline {
     /** Serves {@code live} from a confirmed version, if it can. The position stays as it is. */
     synchronized void adopt(MirrorState version, long foundNanos) {
         if (history.canAdopt(version)) {
+            if (!version.compacted()
+                    .position()
+                    .equals(history.version().compacted().position())) {
+                past.notePassed(history);
+            }
             history = history.adopt(version);
             live = history.served(caches);
             genuineLive.replaceLast(live);

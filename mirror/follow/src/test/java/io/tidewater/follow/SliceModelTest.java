@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.view.TableCaches;
@@ -203,6 +205,10 @@ class SliceModelTest {
                 case 0 -> check(held.get(random.nextInt(held.size())));
                 case 1, 2, 3 -> check(held.reversed().get(random.nextInt(Math.min(held.size(), 8))));
                 case 4, 5 -> check(Scans.read(node, Database.APPLIED));
+                case 7 -> {
+                    long position = Math.min(written.served(), 1 + random.nextLong(written.position()));
+                    check(node.asOf(Database.LIVE, new AsOf.AtPosition(new Position(position)), Cancellation.NONE));
+                }
                 case 6 -> {
                     long position = random.nextLong(
                             written.state().compacted().position().value(), written.position() + 1);

@@ -10,6 +10,7 @@ import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.split.Split;
@@ -30,7 +31,9 @@ import io.tidewater.testkit.SeededEnvironment;
 import io.tidewater.testkit.Slow;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -78,6 +81,7 @@ class SnapshotModelTest {
         private final RandomTables tables;
         private final int changesPerCommit;
         private final List<Snapshot> held = new ArrayList<>();
+        private final Map<Object, List<Event>> rowsByContents = new HashMap<>();
         private final SplitRunner peer;
         private MirrorFollower node;
 
@@ -178,8 +182,37 @@ class SnapshotModelTest {
                     check(applied);
                 }
                 case 2 -> checkExactPosition();
+                case 3 -> checkPast();
                 default -> {}
             }
+        }
+
+        /** Each commit's time is its position, and one that changes only a schema has left no time. */
+        private void checkPast() {
+            if (written.served() < 2) {
+                return;
+            }
+            long position = random.nextLong(1, written.served());
+            Snapshot past = node.asOf(Database.LIVE, new AsOf.AtPosition(new Position(position)), Cancellation.NONE);
+            assertThat(past.position().value()).isEqualTo(position);
+            check(past);
+            for (TableSchema table : past.tables()) {
+                List<Event> rows = written.model.rows(table, position);
+                assertThat(rowsByContents.computeIfAbsent(past.contents(table.id()), _ -> rows))
+                        .isEqualTo(rows);
+            }
+            if (hasRows(position) && hasRows(position + 1)) {
+                var time = new AsOf.AtTime(position);
+                assertThat(past.commitTime()).contains(time.time());
+                assertThat(node.asOf(Database.LIVE, time, Cancellation.NONE).position())
+                        .isEqualTo(past.position());
+            }
+        }
+
+        private boolean hasRows(long position) {
+            return written.model.tableIds().stream()
+                    .anyMatch(id ->
+                            !written.model.changes(id, position - 1, position).isEmpty());
         }
 
         private void checkExactPosition() {

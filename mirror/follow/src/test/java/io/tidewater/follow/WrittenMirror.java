@@ -76,6 +76,8 @@ final class WrittenMirror {
     /** How far apart commits are for the age of target files. */
     long commitMicros;
 
+    long clockMillis;
+
     private final Environment environment;
     private final ChainWriter metalog;
     private final ChainWriter versions;
@@ -299,7 +301,7 @@ final class WrittenMirror {
     }
 
     void commit(List<Change> changes) {
-        VersionEntry entry = VersionEntry.after(state, "test", 0, Checkpoint.NONE, changes);
+        VersionEntry entry = VersionEntry.after(state, "test", clockMillis, Checkpoint.NONE, changes);
         state = state.next(new Epoch(1), entry);
         versions.append(entry.encode());
     }

@@ -18,6 +18,8 @@ public final class ReadException extends RuntimeException {
         TOO_STALE("55000"),
         /** The table is being copied from the source, and holds only some of its rows. */
         INCOMPLETE("55000"),
+        /** The read asks for a position that is still to come, or that cannot be told. */
+        NO_SUCH_POSITION("55000"),
         /** The read outlasted the retention of replaced files. */
         EXPIRED("72000"),
         /** The node had missed that files were replaced, so a read can lose them before its time is up. */

@@ -14,6 +14,7 @@ import io.tidewater.testkit.ResultRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -164,6 +165,18 @@ public final class TestCluster implements AutoCloseable {
 
     public Connection mirror(String database) throws SQLException {
         return DriverManager.getConnection(addresses().mirrorJdbcUrl(database, 0));
+    }
+
+    /** Adds a user with these grants, and connects to {@code live} as that. */
+    public Connection newUser(String name, String... grants) throws SQLException {
+        URI url = URI.create(run("user add " + name, grants)
+                .succeeded()
+                .out()
+                .replaceFirst("(?s).*TIDEWATER_LIVE_URL='?([^'\\s]+).*", "$1"));
+        return DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d/live".formatted(url.getHost(), url.getPort()),
+                name,
+                url.getUserInfo().split(":", 2)[1]);
     }
 
     public static void update(Connection connection, String sql) throws SQLException {

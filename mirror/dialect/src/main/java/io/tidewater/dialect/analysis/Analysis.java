@@ -48,7 +48,11 @@ public final class Analysis {
             Caffeine.newBuilder().maximumSize(1000).executor(Runnable::run).build(Parser::expression);
 
     public record Result(
-            Plan.Select plan, List<ResultColumn> columns, List<SqlType> parameterTypes, List<Relation> guarded) {}
+            Plan.Select plan,
+            List<ResultColumn> columns,
+            List<SqlType> parameterTypes,
+            List<Relation> guarded,
+            boolean policiesReadTables) {}
 
     final Conventions conventions;
 
@@ -121,7 +125,12 @@ public final class Analysis {
                 shown.isEmpty() ? Stream.of(Expr.text("")) : shown.stream().map(NamedValue::value);
         Plan.Select plan = rows.project(values.map(value -> TextForms.toResult(analysis.functions, value))
                 .toList());
-        return new Result(plan, columns, analysis.parameters.resolved(), analysis.views.guarded());
+        return new Result(
+                plan,
+                columns,
+                analysis.parameters.resolved(),
+                analysis.views.guarded(),
+                analysis.policies.haveReadTables());
     }
 
     /**

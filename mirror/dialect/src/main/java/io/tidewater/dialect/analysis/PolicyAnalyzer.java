@@ -31,6 +31,8 @@ final class PolicyAnalyzer {
     /** The tables whose policies are being analyzed. */
     private final Deque<Open> open = new ArrayDeque<>();
 
+    private boolean haveReadTables;
+
     PolicyAnalyzer(Analysis analysis) {
         this.analysis = analysis;
     }
@@ -40,8 +42,14 @@ final class PolicyAnalyzer {
         return !open.isEmpty();
     }
 
+    /** Whether a policy has read a table, itself or through a view or function. */
+    boolean haveReadTables() {
+        return haveReadTables;
+    }
+
     /** The stored rows that the present reader may see, in the same slots. */
     Input visible(Relation.Table table, Input stored, int offset) {
+        haveReadTables |= areOpen();
         Optional<RowSecurity> security = analysis.catalog.rowSecurity(table, analysis.readers.reader());
         if (security.isEmpty()) {
             return stored;

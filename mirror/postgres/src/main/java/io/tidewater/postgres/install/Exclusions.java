@@ -12,6 +12,7 @@ import io.tidewater.base.Settings;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ChoiceMarks;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,10 +23,10 @@ import java.util.stream.Stream;
 /** What stays out of the mirror. The mirror keeps its own record of that, which outlasts all that is installed. */
 public final class Exclusions {
     /** The topic of the database's attributes that holds what {@code remember} in {@code memory.sql} returns. */
-    public static final String RECORD = "exclusions";
+    public static final String RECORD = ChoiceMarks.RECORD;
 
     /** The topic that holds the {@link #lastChoice} under which every table was last described. */
-    public static final String IN_FORCE = "choice";
+    public static final String IN_FORCE = ChoiceMarks.IN_FORCE;
 
     static final String TRANSACTION = "transaction";
 

@@ -7,6 +7,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ChoiceMarks;
 import java.util.Optional;
 
 /**
@@ -20,7 +21,7 @@ public record RecordedChoice(Optional<Attributes> settings, Optional<String> cha
         Attributes record = catalog.database().topic(Exclusions.RECORD);
         return new RecordedChoice(
                 record.get("choice").map(json -> Json.parse(json.getBytes(UTF_8), Attributes.class)),
-                record.get("chosen_in"));
+                record.get(ChoiceMarks.CHOSEN_IN));
     }
 
     /** Whether every table of the catalog has been described since this change. */

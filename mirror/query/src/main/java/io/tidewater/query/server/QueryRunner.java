@@ -14,6 +14,7 @@ import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RecentQueries;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.engine.Tenant;
+import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.LiteralRules;
@@ -282,6 +283,10 @@ final class QueryRunner implements AutoCloseable {
                             ? execution
                             : shared.forwarder().noting(execution),
                     running);
+            if (snapshot != null && reads.readsPast()) {
+                PastRules.check(
+                        bound, snapshot, shared.mirror().latest(Database.LIVE).orElseThrow());
+            }
             T result = action.apply(new SessionRun(
                     bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove()));
             plan.noteRun(environment.nanoTime() - workNanos);

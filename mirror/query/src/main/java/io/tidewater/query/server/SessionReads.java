@@ -13,6 +13,7 @@ import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.scan.ReadException;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +45,8 @@ final class SessionReads {
     static final List<SettingDefinition> SETTINGS = List.of(
             SettingDefinition.integer(MIN_POSITION, 0, 0, Long.MAX_VALUE),
             SettingDefinition.duration(MAX_STALENESS, Duration.ZERO),
-            SettingDefinition.bool(WHEN_CUT_OFF, false));
+            SettingDefinition.bool(WHEN_CUT_OFF, false),
+            PastRules.SETTING);
 
     private static final int MAX_MOVES = 8;
 
@@ -56,10 +58,16 @@ final class SessionReads {
         }
     }
 
-    private record Pinned(Snapshot snapshot, long sinceNanos, Optional<ReadOptions.OwnWrite> awaited) {}
+    private record Pinned(
+            Snapshot snapshot, long sinceNanos, Optional<ReadOptions.OwnWrite> awaited, Optional<AsOf> asOf) {}
 
     /** The settings that concern reads, parsed. */
-    private record Wishes(SessionSettings.State state, long minPosition, Duration maxStaleness, boolean whenCutOff) {}
+    private record Wishes(
+            SessionSettings.State state,
+            long minPosition,
+            Duration maxStaleness,
+            boolean whenCutOff,
+            Optional<AsOf> asOf) {}
 
     private final Mirror mirror;
     private final Database database;
@@ -69,6 +77,10 @@ final class SessionReads {
     private boolean repeatable;
     private @Nullable Pinned pinned;
     private long lastPosition = -1;
+
+    /** Of the last read of the present, behind which no later one may be. */
+    private long mark;
+
     private Optional<ReadOptions.OwnWrite> ownWrite = Optional.empty();
     private int movesLeft;
     private @Nullable Wishes wishes;
@@ -90,9 +102,13 @@ final class SessionReads {
         pinned = null;
     }
 
-    /** Whether the transaction's position is fixed, so that no wait can show it a later snapshot. */
+    /** Whether the position is fixed, so that no wait can show it a later snapshot. */
     boolean isPinned() {
-        return pinned != null;
+        return pinned != null || readsPast();
+    }
+
+    boolean readsPast() {
+        return wishes().asOf.isPresent();
     }
 
     /** Fixes the position of a transaction that is one read, unless it has one. */
@@ -127,10 +143,22 @@ final class SessionReads {
 
     /** The snapshot whose schemas the next read will probably see, if that can be told without waiting. */
     Optional<Snapshot> likely() {
+        if (pinned == null && readsPast() && latest().isPresent()) {
+            try {
+                return past();
+            } catch (ReadException _) {
+                // The read will say why. Until then the session must be able to take the setting back.
+                return latest();
+            }
+        }
         return pinned != null
                 ? Optional.of(pinned.snapshot())
                 : mirror.latest(database)
                         .filter(latest -> ownWrite().stream().allMatch(write -> write.isSurelyIn(latest)));
+    }
+
+    private Optional<Snapshot> past() {
+        return wishes().asOf.map(asOf -> mirror.asOf(database, asOf, this::checkWanted));
     }
 
     /** The snapshot that a read would see now. It does not fix the position of a transaction. */
@@ -155,8 +183,9 @@ final class SessionReads {
         long began = environment.nanoTime();
         Outcome<T> outcome = attempt(work, discard, early);
         lastPosition = outcome.snapshot().position().value();
+        mark = readsPast() ? mark : lastPosition;
         if (repeatable) {
-            pinned = new Pinned(outcome.snapshot(), began, ownWrite());
+            pinned = new Pinned(outcome.snapshot(), began, ownWrite(), wishes().asOf);
         }
         report(lastPosition);
         return outcome.get();
@@ -201,16 +230,22 @@ final class SessionReads {
         }
     }
 
-    /** Even an error can tell of the data, so it too waits for the check. */
+    /**
+     * Even an error can tell of the data, so it too waits for the check. A read of the past proves the present as well, since the
+     * present's rights hold for it, and its position may come from a node that is ahead.
+     */
     private <T> Outcome<T> attempt(Function<Snapshot, T> work, Consumer<T> discard, boolean early) {
-        movesLeft = MAX_MOVES;
+        movesLeft = readsPast() ? 0 : MAX_MOVES;
         try {
-            Read read = early ? mirror.beginEarly(database, options()) : mirror.begin(database, options());
+            Read read = early && hasReachedPast()
+                    ? mirror.beginEarly(database, options())
+                    : mirror.begin(database, options());
             while (true) {
                 T value = null;
                 RuntimeException failure = null;
+                Snapshot snapshot = past().orElse(read.snapshot());
                 try {
-                    value = work.apply(read.snapshot());
+                    value = work.apply(snapshot);
                 } catch (MovingOn _) {
                     read = mirror.begin(database, options());
                     continue;
@@ -227,7 +262,7 @@ final class SessionReads {
                     }
                 }
                 if (confirmed) {
-                    return new Outcome<>(read.snapshot(), value, failure);
+                    return new Outcome<>(snapshot, value, failure);
                 }
                 client.checkCancelled();
                 read = read.successor().orElseGet(() -> mirror.begin(database, options()));
@@ -239,10 +274,20 @@ final class SessionReads {
         }
     }
 
+    /** If not, only a proven present can tell whether the place is still to come. */
+    private boolean hasReachedPast() {
+        return switch (wishes().asOf.orElse(null)) {
+            case null -> true;
+            case AsOf.AtPosition(Position position) ->
+                latest().filter(now -> now.position().isAtOrAfter(position)).isPresent();
+            case AsOf.AtTime _ -> false;
+        };
+    }
+
     private ReadOptions options() {
         Wishes now = wishes();
         return new ReadOptions(
-                new Position(Math.max(lastPosition, now.minPosition)),
+                new Position(Math.max(mark, now.minPosition)),
                 now.maxStaleness.isZero() ? null : now.maxStaleness,
                 now.whenCutOff,
                 this::checkWanted,
@@ -257,7 +302,8 @@ final class SessionReads {
                     settings.state(),
                     settings.getLong(MIN_POSITION),
                     settings.getDuration(MAX_STALENESS),
-                    settings.getBoolean(WHEN_CUT_OFF));
+                    settings.getBoolean(WHEN_CUT_OFF),
+                    PastRules.parse(settings.get(PastRules.AS_OF), settings.zone()));
         }
         return wishes;
     }
@@ -288,6 +334,14 @@ final class SessionReads {
 
     private void checkStillValid(Pinned read) {
         checkAge(read.sinceNanos());
+        Optional<AsOf> asOf = wishes().asOf;
+        if (!asOf.equals(read.asOf())
+                && !asOf.equals(Optional.of(new AsOf.AtPosition(read.snapshot().position())))) {
+            throw new PgException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "this transaction reads at position %d, so %s must be set before its first query"
+                            .formatted(read.snapshot().position().value(), PastRules.AS_OF));
+        }
         if (!ownWrite().equals(read.awaited())
                 && !ownWrite().stream().allMatch(write -> write.isSurelyIn(read.snapshot()))) {
             throw new PgException(

@@ -1,5 +1,7 @@
 package io.tidewater.scan.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.tidewater.base.Position;
 import io.tidewater.log.BelowFloorException;
@@ -11,9 +13,11 @@ import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
@@ -43,21 +47,27 @@ public record History(
 
     /** Reads the metalog from the version to its head, or until it holds {@code maxBytes}. Throws {@link BelowFloorException} if the version is too old. */
     public static History load(MirrorState version, Chain metalog, long maxBytes) {
-        Schemas schemas = Schemas.applied(version);
-        for (Span span : version.pending().values()) {
-            schemas = schemas.after(span.schemaChanges());
-        }
         long compacted = version.compacted().batch().value();
-        var history = new History(
-                version, schemas, TreePMap.empty(), version.compacted().head(), compacted, Optional.empty());
-        history = history.readOn(metalog, maxBytes);
+        History history = of(version).readOn(metalog, maxBytes);
         if (history.head.isPresent() || compacted == 0) {
             return history;
         }
         Entry last = metalog.read(new LogSlot(compacted), 1).stream()
                 .findFirst()
                 .orElseThrow(() -> new DamagedLogException("Slot %d of the metalog is missing.".formatted(compacted)));
-        return new History(version, schemas, TreePMap.empty(), history.served, compacted, Optional.of(last));
+        return new History(
+                version, history.compactedSchemas, TreePMap.empty(), history.served, compacted, Optional.of(last));
+    }
+
+    /** Without any batch yet. */
+    public static History of(MirrorState version) {
+        Schemas schemas = Schemas.applied(version);
+        for (Span span : version.pending().values()) {
+            schemas = schemas.after(span.schemaChanges());
+        }
+        Progress end = version.compacted();
+        return new History(
+                version, schemas, TreePMap.empty(), end.head(), end.batch().value(), Optional.empty());
     }
 
     /** With the entries up to one that was the head after this call began, or with about {@code maxBytes}. */
@@ -139,10 +149,39 @@ public record History(
         return snapshot(caches, batch, end(batch), schemas(batch));
     }
 
+    /** Whether the place lies between the version and the last batch's end. */
+    public boolean surrounds(AsOf asOf) {
+        return !asOf.excludes(version.compacted().head()) && asOf.excludes(end(headBatch()));
+    }
+
+    /** At a place that it {@link #surrounds}. Inside a batch, it reads the times of that batch's commits. */
+    public MirrorSnapshot at(TableCaches caches, AsOf asOf) {
+        long whole = version.compacted().batch().value();
+        while (!asOf.excludes(end(whole + 1))) {
+            whole++;
+        }
+        Span next = requireNonNull(batches.get(whole + 1)).span;
+        Watermark before = end(whole);
+        Watermark cut = asOf.equals(new AsOf.AtPosition(before.position()))
+                ? before
+                : BatchCut.find(asOf, before, next, caches.storage());
+        if (cut.position().equals(before.position())) {
+            return at(caches, whole);
+        }
+        return snapshot(
+                caches,
+                whole + 1,
+                cut,
+                schemas(whole).after(next.begunBy(cut.position()).schemaChanges()));
+    }
+
     MirrorSnapshot snapshot(TableCaches caches, long batch, Watermark watermark, Schemas schemas) {
         Iterable<Span> spans = Iterables.concat(
                 version.pending().values(),
-                Iterables.transform(batches.headMap(batch, true).values(), Batch::span));
+                Iterables.transform(batches.headMap(batch, false).values(), Batch::span),
+                Stream.ofNullable(batches.get(batch))
+                        .map(last -> last.span.begunBy(watermark.position()))
+                        .toList());
         return new MirrorSnapshot(caches, version, spans, batch, watermark, schemas);
     }
 }

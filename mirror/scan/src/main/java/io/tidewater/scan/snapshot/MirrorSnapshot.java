@@ -56,6 +56,9 @@ import java.util.stream.LongStream;
 
 /** A version's target tables and the spans that follow them. Making one costs nothing: tables' parts are listed on first use. */
 public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
+    /** The time of a commit that has left none in the logs. */
+    static final long UNKNOWN_TIME = Long.MIN_VALUE;
+
     private final TableCaches caches;
     private final MirrorState version;
     private final Iterable<Span> spans;
@@ -76,7 +79,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
 
     /**
      * @param spans from the version's applied batch through {@code batch}, without a gap
-     * @param watermark may lie inside the last batch
+     * @param watermark may lie inside the last batch, which then has only what had {@linkplain Span#begunBy begun} there
      */
     public MirrorSnapshot(
             TableCaches caches,
@@ -129,7 +132,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
 
     @Override
     public Optional<Instant> commitTime() {
-        return position().value() == 0
+        return position().value() == 0 || watermark.commitTimeMicros() == UNKNOWN_TIME
                 ? Optional.empty()
                 : Optional.of(Instant.EPOCH.plus(watermark.commitTimeMicros(), ChronoUnit.MICROS));
     }
@@ -183,17 +186,11 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
             return new FeedAt(table.feed(), spans);
         }
         TableState later = foreseen.get().get(tableId);
-        return new FeedAt(
-                later == null ? Feed.startingAt(position()) : later.feed(),
-                Iterables.filter(spans, span -> !isWhole(span)));
+        return new FeedAt(later == null ? Feed.startingAt(position()) : later.feed(), List.of());
     }
 
     private Map<Integer, TableState> foresee() {
-        return version.tablesAfter(Iterables.filter(spans, this::isWhole));
-    }
-
-    private boolean isWhole(Span span) {
-        return span.end().position().isAtOrBefore(position());
+        return version.tablesAfter(spans);
     }
 
     @Override
@@ -270,7 +267,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
                 caches,
                 schemas.copying().contains(tableId)
                         ? position().value()
-                        : parts(tableId).contents());
+                        : parts(tableId).contents(position()));
     }
 
     @Override
@@ -386,6 +383,14 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
                 ChangeColumns.POSITION.id(),
                 new Value.OfLong(feed.oldestPosition().value()),
                 true);
+        if (Iterables.any(spans, span -> span.end().position().isAfter(position()))) {
+            retained = Filter.and(
+                    retained,
+                    Filter.below(
+                            ChangeColumns.POSITION.id(),
+                            new Value.OfLong(position().value()),
+                            true));
+        }
         return new ScanRequest(
                 request.tableId(),
                 true,

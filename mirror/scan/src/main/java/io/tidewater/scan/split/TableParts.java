@@ -1,5 +1,6 @@
 package io.tidewater.scan.split;
 
+import io.tidewater.base.Position;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.split.Predicate.Within;
 import io.tidewater.table.state.TableState;
@@ -47,10 +48,12 @@ public record TableParts(
         return parts;
     }
 
-    /** Equal only for the same rows: those whose last change is in one file, or that have the same target files alone. */
-    public Object contents() {
+    /** Equal only for the same rows: those whose last change is in one file, or that have the same target files alone. Inside a batch, earlier files may be cut too. */
+    public Object contents(Position position) {
         return List.of(
-                table.schema(), pending.isEmpty() ? settled : pending.getLast().identity());
+                table.schema(),
+                table.wholeBatch() ? Position.ZERO : position,
+                pending.isEmpty() ? settled : pending.getLast().identity());
     }
 
     /** The counts of a scan that has read nothing. */

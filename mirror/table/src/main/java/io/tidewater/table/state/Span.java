@@ -1,6 +1,7 @@
 package io.tidewater.table.state;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Position;
 import io.tidewater.log.Entry;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.codec.ByteInput;
@@ -42,6 +43,27 @@ public record Span(LogSlot firstBatch, Progress end, List<SchemaChange> schemaCh
     public List<Step> steps(int tableId) {
         int index = Collections.binarySearch(Lists.transform(tables, TableSteps::tableId), tableId);
         return index < 0 ? List.of() : tables.get(index).steps();
+    }
+
+    /** Without what lies wholly after a position. It keeps its end, and its segments may hold later changes. */
+    public Span begunBy(Position position) {
+        if (end.position().isAtOrBefore(position)) {
+            return this;
+        }
+        return new Span(
+                firstBatch,
+                end,
+                schemaChanges.stream()
+                        .filter(change -> change.position().isAtOrBefore(position))
+                        .toList(),
+                tables.stream()
+                        .map(table -> new TableSteps(
+                                table.tableId(),
+                                table.steps().stream()
+                                        .filter(step -> step.firstPosition().isAtOrBefore(position))
+                                        .toList()))
+                        .filter(table -> !table.steps().isEmpty())
+                        .toList());
     }
 
     public long rows() {

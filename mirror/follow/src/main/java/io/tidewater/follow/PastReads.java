@@ -1,0 +1,71 @@
+package io.tidewater.follow;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.Position;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.snapshot.AsOf;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.schema.SkippedPositions;
+import java.time.Duration;
+
+/** Gives a read the position that it asks for. That needs no proof of being the newest, only of being in the confirmed log. */
+final class PastReads {
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    /** By so much the source's clock may be ahead, before its present counts as the future here. */
+    private static final Duration CLOCK_ERROR = Duration.ofSeconds(1);
+
+    private final ProvenReads reads;
+    private final Environment environment;
+
+    PastReads(ProvenReads reads, Environment environment) {
+        this.reads = reads;
+        this.environment = environment;
+    }
+
+    Snapshot at(Database database, AsOf asOf, Cancellation cancellation) {
+        var options = new ReadOptions(Position.ZERO, null, false, cancellation);
+        long start = environment.nanoTime();
+        while (true) {
+            Timeline timeline = reads.awaitTimeline(reads.patience(options, ProvenReads.LIMIT));
+            MirrorSnapshot newest = timeline.served(database).snapshot();
+            if (asOf.excludes(new Commit(newest.position(), newest.stamp().commitTimeMicros()))) {
+                requireNotSkipped(asOf, newest);
+                return reads.admit(timeline.passed(asOf, cancellation), options);
+            } else if (isAt(asOf, newest)) {
+                return reads.admit(newest, options);
+            } else if (!isAboutToBeKnown(asOf) || environment.nanoTime() - start > ProvenReads.LIMIT.toNanos()) {
+                throw new ReadException(
+                        ReadException.Reason.NO_SUCH_POSITION,
+                        "%s is still in the mirror's future: it has reached position %d"
+                                .formatted(asOf, newest.position().value()));
+            }
+            cancellation.check();
+            environment.await(timeline.nextEntry(), POLL);
+        }
+    }
+
+    private boolean isAt(AsOf asOf, MirrorSnapshot newest) {
+        return switch (asOf) {
+            case AsOf.AtPosition(Position position) -> position.equals(newest.position());
+            case AsOf.AtTime wanted -> reads.freshAsOf(newest).isAfter(wanted.time());
+        };
+    }
+
+    private boolean isAboutToBeKnown(AsOf asOf) {
+        return asOf instanceof AsOf.AtTime wanted
+                && wanted.time().isBefore(environment.now().plus(CLOCK_ERROR));
+    }
+
+    private static void requireNotSkipped(AsOf asOf, MirrorSnapshot newest) {
+        if (asOf instanceof AsOf.AtPosition(Position position)
+                && SkippedPositions.of(newest.database()).contains(position.value())) {
+            throw new ReadException(
+                    ReadException.Reason.NO_SUCH_POSITION,
+                    "%s is not in the mirror's history: it may have been lost in a restore".formatted(asOf));
+        }
+    }
+}

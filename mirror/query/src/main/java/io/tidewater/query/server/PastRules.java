@@ -1,0 +1,94 @@
+package io.tidewater.query.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Maps;
+import io.tidewater.base.Position;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Codecs;
+import io.tidewater.pgsql.settings.SettingDefinition;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.AsOf;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.ChoiceMarks;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** The setting {@code tidewater.as_of}, and what a read under it may not show. */
+final class PastRules {
+    static final String AS_OF = "tidewater.as_of";
+
+    static final SettingDefinition SETTING = new SettingDefinition(AS_OF, "", false, value -> {
+        var _ = parse(value.strip(), ZoneOffset.UTC);
+        return value.strip();
+    });
+
+    private static final Pattern POSITION = Pattern.compile("[1-9]\\d{0,17}");
+    private static final Pattern TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
+
+    private PastRules() {}
+
+    /** Empty for the present. */
+    static Optional<AsOf> parse(String value, ZoneId zone) {
+        if (value.isEmpty()) {
+            return Optional.empty();
+        } else if (POSITION.matcher(value).matches()) {
+            return Optional.of(new AsOf.AtPosition(new Position(Long.parseLong(value))));
+        }
+        checkArgument(
+                TIME.matcher(value).matches(),
+                "Give a position, a time such as '2027-01-31 12:00:00+00', or '' for the present.");
+        var time = new Datum();
+        Codecs.parse(value, DataType.of(PgType.TIMESTAMPTZ), zone, time);
+        return Optional.of(new AsOf.AtTime(time.asLong()));
+    }
+
+    /** Throws if reading the past would get around what has been decided since. */
+    static void check(BoundQuery query, Snapshot past, Snapshot present) {
+        if (query.plan().translation().policiesReadTables()) {
+            throw new PgException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            AS_OF + " cannot be used where a row security policy reads other tables")
+                    .withDetail("Their old rows could bring back access that has been taken away.")
+                    .withHint("Use a REPEATABLE READ transaction to run several queries at one position.");
+        }
+        if (ChoiceMarks.differ(past.database(), present.database())) {
+            Map<Integer, TableSchema> then = Maps.uniqueIndex(past.tables(), TableSchema::id);
+            query.requests()
+                    .forEach(request -> requireStillMirrored(
+                            request, Objects.requireNonNull(then.get(request.tableId())), present));
+        }
+    }
+
+    /** Nothing tells what was dropped at the source from what was excluded, so after a change of choice both are closed. */
+    private static void requireStillMirrored(ScanRequest request, TableSchema table, Snapshot present) {
+        TableSchema now = present.tables().stream()
+                .filter(other -> Grants.firstId(other) == Grants.firstId(table))
+                .findFirst()
+                .orElseThrow(() -> leftOut("table \"%s\"".formatted(table.name())));
+        for (Column column : table.sourceColumns()) {
+            if (request.uses(column.id())
+                    && now.columns().stream().noneMatch(kept -> Column.place(kept.id()) == Column.place(column.id()))) {
+                throw leftOut("column \"%s\" of table \"%s\"".formatted(column.name(), table.name()));
+            }
+        }
+    }
+
+    private static PgException leftOut(String what) {
+        return new PgException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "permission denied for %s: the mirror's exclusions have changed since this position, and it is no longer mirrored"
+                        .formatted(what));
+    }
+}

@@ -1,0 +1,147 @@
+package io.tidewater.cluster.access;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code tidewater.as_of} shows a PostgreSQL source's past, under the rights of the present. */
+class AsOfIT {
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static Connection source;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(18);
+        source = postgres.connect("postgres");
+        update(source, """
+                CREATE ROLE ann LOGIN;
+                CREATE TABLE stock (id int PRIMARY KEY, n int, old text); INSERT INTO stock VALUES (1, 0, 'was');
+                CREATE TABLE notes (id int PRIMARY KEY, secret text); INSERT INTO notes VALUES (1, 'a'), (2, 'b');
+                CREATE TABLE doors (id int PRIMARY KEY, pin text); INSERT INTO doors VALUES (1, '1234');
+                CREATE TABLE keys (id int PRIMARY KEY);
+                GRANT SELECT ON notes, stock TO ann""");
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster.awaitPostgres();
+    }
+
+    @AfterAll
+    static void down() throws IOException, SQLException {
+        try (TestPostgres _ = postgres;
+                TestCluster _ = cluster) {
+            source.close();
+        }
+    }
+
+    private static String positionAfter(String write) throws SQLException {
+        update(source, write);
+        return rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst();
+    }
+
+    private static List<String> asOf(Connection mirror, String place, String query) throws SQLException {
+        update(mirror, "SET tidewater.as_of = '" + place + "'");
+        return rows(mirror, query);
+    }
+
+    @Test
+    void eachCommitIsShownByItsPositionAndByItsTimeWithItsColumns() throws SQLException {
+        List<String> positions = new ArrayList<>();
+        List<String> times = new ArrayList<>();
+        for (int n = 0; n < 8; n++) {
+            positions.add(positionAfter("UPDATE stock SET n = " + n));
+            times.add(rows(source, "SELECT clock_timestamp()::text").getFirst());
+        }
+        update(source, "UPDATE stock SET n = 8");
+        update(source, "ALTER TABLE stock DROP old");
+        cluster.awaitPostgres();
+        try (Connection live = cluster.mirror("live")) {
+            assertThat(rows(live, "TABLE stock")).containsExactly("1|8");
+            for (int n = 7; n >= 0; n--) {
+                assertThat(asOf(live, times.get(n), "TABLE stock")).containsExactly("1|" + n + "|was");
+                assertThat(asOf(live, positions.get(n), "SELECT n, old, tidewater_position() FROM stock"))
+                        .containsExactly(n + "|was|" + positions.get(n));
+                assertThat(rows(live, "SELECT max(n) FROM \"stock$changes\"")).containsExactly("" + n);
+            }
+            assertThat(rows(live, "SELECT n, old FROM stock WHERE to_jsonb(n) @@ '$ < 3'"))
+                    .containsExactly("0|was");
+            update(live, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(rows(live, "SELECT n FROM stock")).containsExactly("0");
+            assertThatThrownBy(() -> asOf(live, "", "TABLE stock")).hasMessageContaining("before its first query");
+            update(live, "ROLLBACK");
+            assertThat(asOf(live, "", "TABLE stock")).containsExactly("1|8");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "999999999999, future",
+        "2999-01-01, future",
+        "1, too old",
+        "2001-01-01 10:00+02, too old",
+        "soon, invalid value",
+        "-1, invalid value"
+    })
+    void aPlaceThatCannotBeShownGetsAnErrorAndCanBeTakenBack(String place, String error) throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            assertThatThrownBy(() -> asOf(live, place, "TABLE stock")).hasMessageContaining(error);
+            update(live, "RESET tidewater.as_of");
+            assertThat(rows(live, "SELECT id FROM stock")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void theNewestPoliciesAndPrivilegesHold() throws SQLException {
+        try (Connection ann = cluster.newUser("ann", "--as-source")) {
+            String before = positionAfter("UPDATE notes SET secret = 'old'");
+            update(
+                    source,
+                    "UPDATE notes SET secret = 'new'; ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (id = 2)");
+            cluster.awaitPostgres();
+            assertThat(asOf(ann, before, "TABLE notes")).containsExactly("2|old");
+            update(source, "ALTER POLICY own ON notes USING (id IN (SELECT id FROM stock))");
+            cluster.awaitPostgres();
+            assertThatThrownBy(() -> rows(ann, "TABLE notes")).hasMessageContaining("policy reads other tables");
+            update(source, "REVOKE SELECT ON notes FROM ann");
+            cluster.awaitPostgres();
+            assertThatThrownBy(() -> rows(ann, "TABLE notes")).hasMessageContaining("permission denied");
+        }
+    }
+
+    @Test
+    void whatHasSinceBeenExcludedStaysClosed() throws SQLException {
+        String before = positionAfter("INSERT INTO keys VALUES (1)");
+        cluster.awaitPostgres();
+        cluster.run("up", "--set", "source.exclude_columns=doors.pin", "--set", "source.exclude_tables=keys")
+                .succeeded();
+        cluster.awaitPostgres();
+        try (Connection live = cluster.mirror("live")) {
+            assertThat(asOf(live, before, "SELECT id FROM doors")).containsExactly("1");
+            for (String query : List.of(
+                    "TABLE keys",
+                    "SELECT pin FROM doors",
+                    "SELECT id FROM doors WHERE pin = '1234'",
+                    "SELECT pin FROM \"doors$changes\"")) {
+                assertThatThrownBy(() -> rows(live, query)).as(query).hasMessageContaining("no longer mirrored");
+            }
+        }
+    }
+}
