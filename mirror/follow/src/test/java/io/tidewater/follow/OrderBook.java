@@ -162,6 +162,11 @@ final class OrderBook {
         }
     }
 
+    void truncate(int table) {
+        tables.get(table).clear();
+        written.change(table, "truncate", Map.of());
+    }
+
     void apply() {
         written.compact();
         written.apply();

@@ -120,7 +120,7 @@ class TenantsBeyondMemoryTest {
 
     @Test
     void tenantsThatOutgrowMemoryFollowWritesWithoutAskingTheStoreAgain() {
-        MirrorFollower node = book.node(1_400_000, AMPLE, directory);
+        MirrorFollower node = book.node(1_650_000, AMPLE, directory);
         long loads = 0;
         for (int visit = 0; visit < 8; visit++) {
             book.written.begin();
@@ -304,6 +304,35 @@ class TenantsBeyondMemoryTest {
         }
 
         assertThat(Duration.ofNanos(book.environment.nanoTime() - start)).hasSeconds(16);
+    }
+
+    @Test
+    void aSparseChildsRowsAreFoundWhetherTheyAreOlderOrNewerThanItsListOfValues() {
+        book.written.begin();
+        book.truncate(LINES);
+        book.put(LINES, new Row(0, 3, 0));
+        book.written.publish(0);
+        book.apply();
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        assertThat(Scans.rows(scans(node, rowsOf(ORDERS, LARGE, 0), lines(Filter.TRUE))
+                        .getLast()))
+                .hasSize(1);
+
+        for (long tenant : List.of(1L, 2L, 4L, 5L)) {
+            var line = new Row(tenant, tenant, 0);
+            book.written.begin();
+            book.put(LINES, line);
+            book.written.publish(0);
+            node.step();
+            book.apply();
+            for (int round = 0; round < 3 * (tenant % 2); round++) {
+                book.environment.sleep(Duration.ofSeconds(30));
+                node.step();
+            }
+            assertThat(Scans.rows(scans(node, rowsOf(ORDERS, tenant, 0), lines(Filter.TRUE))
+                            .getLast()))
+                    .containsExactly(line.values());
+        }
     }
 
     @Test

@@ -8,7 +8,7 @@ import io.tidewater.table.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.List;
 
-/** Joins vectors of strings into one that shares nothing with them, and has a dictionary if its values repeat. */
+/** Joins vectors of strings into one that keeps little else alive, and has a dictionary if its values repeat. */
 final class StringPacker {
     /** Each entry's number plus one, by open addressing. */
     private final int[] slots;
@@ -23,6 +23,13 @@ final class StringPacker {
     }
 
     static BytesVector join(List<ColumnVector> parts, int rows) {
+        if (rows >= Chunk.SETTLED_ROWS
+                && parts.size() == 1
+                && parts.getFirst() instanceof BytesVector only
+                && only.entryCount() <= rows
+                && only.offsets()[only.entryCount()] - only.offsets()[0] >= only.data().length / 2) {
+            return only;
+        }
         var packer = new StringPacker(rows);
         int[] codes = new int[rows];
         long[] nulls = null;

@@ -76,8 +76,8 @@ public final class Gathering {
         }
     }
 
-    /** The least that a decoded value takes, on average. */
-    private static final int BYTES_PER_VALUE = 2;
+    /** More than most decoded values take, so that a load which begins is unlikely to be given up. */
+    private static final int BYTES_PER_VALUE = 8;
 
     private static final int ENTRIES_PER_THREAD = 1 << 17;
     private static final int MOST_THREADS = 4;

@@ -14,10 +14,13 @@ import io.tidewater.scan.run.Gathering;
 import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
+import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.state.Labels;
+import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -393,7 +396,12 @@ final class KeptSlice {
         if (slot.peek() == null) {
             keep(versions);
         }
-        Slice slice = !onlySmall && expectedRows > rows && rows < most
+        Slice slice = !onlySmall
+                        && ((expectedRows > rows && rows < most)
+                                || (inRuns
+                                        && above != null
+                                        && above.rows() > FIRST_ALLOWANCE
+                                        && isFarTooLarge(parts, layout)))
                 ? null
                 : load(maker(tables, reading, rows), layout, above);
         if (slice != null) {
@@ -406,6 +414,21 @@ final class KeptSlice {
             allowance = rows == most || rows > mostBytes() / Long.BYTES ? REFUSED : inRuns ? Long.MAX_VALUE : 2 * rows;
         }
         return add(slice);
+    }
+
+    /** By the parts of runs that are all its own, which spares listing its parents. */
+    private boolean isFarTooLarge(TableParts parts, ChunkLayout layout) {
+        TableIndex index = requireNonNull(searched.index(parts, layout.ids()));
+        Value label = new Value.OfLong(Labels.code(tenant));
+        return index.definition().isChild()
+                && index.runs().values().stream()
+                                .flatMap(run -> run.parts().stream())
+                                .filter(part -> label.equals(
+                                                part.stats(Labels.LABEL).min())
+                                        && label.equals(part.stats(Labels.LABEL).max()))
+                                .mapToLong(DataFile::length)
+                                .sum()
+                        > mostBytes() / 2;
     }
 
     private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Slice above) {

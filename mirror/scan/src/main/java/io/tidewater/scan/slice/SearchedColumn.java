@@ -46,6 +46,7 @@ final class SearchedColumn {
     /** How often searches have had a window on each column, by its id. */
     private final Map<Integer, Integer> windows = new ConcurrentHashMap<>();
 
+    private final PresentValues present;
     private volatile ChunkLayout layout;
     private int distinct;
     private int loads;
@@ -60,6 +61,7 @@ final class SearchedColumn {
     SearchedColumn(TableSlices table, Column column) {
         this.table = table;
         this.column = column;
+        present = new PresentValues(table, column);
         leadsKey = column.id() == table.schema().keyColumnIds().getFirst();
         layout = new ChunkLayout(table.schema(), id -> id == column.id());
     }
@@ -70,6 +72,10 @@ final class SearchedColumn {
 
     Column column() {
         return column;
+    }
+
+    PresentValues present() {
+        return present;
     }
 
     boolean leadsKey() {

@@ -71,7 +71,11 @@ final class SliceMaker {
     /** Null if it passes the limit. */
     @Nullable
     Slice load(ChunkLayout layout, SliceValues values, @Nullable Parents parents) {
-        List<ColumnVector> vectors = values.vectors();
+        long all = values instanceof SliceValues.OfParents above ? above.rows() : 1;
+        HashSieve present = all > 1 ? searched.present().unchangedSince(changes.after(), tables, all, reading) : null;
+        List<ColumnVector> vectors = present != null && values instanceof SliceValues.OfParents above
+                ? above.hashedAsIn(present)
+                : values.vectors();
         var condition = new Predicate.Within(column, ValueSet.ofVectors(order, vectors));
         int count = condition.values().listed();
         var rows = new Rows(layout, values);
@@ -79,7 +83,7 @@ final class SliceMaker {
         return older == null
                 ? null
                 : Slice.loaded(
-                        layout, changed(older, values, rows, 0), values, count, tables, origin.map(String::intern));
+                        layout, changed(older, values, rows, 0), values, all, tables, origin.map(String::intern));
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The values for which a slice holds all rows. */
@@ -50,21 +51,21 @@ sealed interface SliceValues {
     record OfParents(List<Chunk> chunks, Column column) implements SliceValues {
         @Override
         public @Nullable ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups) {
-            List<ColumnVector> found = new ArrayList<>(0);
-            for (Chunk chunk : chunks) {
-                int[] rows = index.search(chunk.hashes(column), firstGroup, endGroup, groups);
-                if (rows.length > 0) {
-                    Selection selection = Selection.of(rows, chunk.rows());
-                    selection.retain(chunk.live());
-                    add(chunk, selection, found);
-                }
-            }
-            return setOf(found, column);
+            return setOf(among(hashes -> index.search(hashes, firstGroup, endGroup, groups)), column);
         }
 
         @Override
         public List<ColumnVector> vectors() {
             return select(Chunk::live);
+        }
+
+        /** Those that have one of the hashes. */
+        List<ColumnVector> hashedAsIn(HashSieve sieve) {
+            return among(sieve::placesIn);
+        }
+
+        long rows() {
+            return chunks.stream().mapToLong(Chunk::liveRows).sum();
         }
 
         /** At least those of the rows that were written after the position. */
@@ -98,22 +99,27 @@ sealed interface SliceValues {
             ColumnVector candidates = ColumnVector.concat(some);
             ValueOrder order = ValueOrder.of(column.type());
             DecodedColumn sought = DecodedColumn.forOneUse(candidates, order);
-            var sieve = new HashSieve(sought.hashes());
-            List<ColumnVector> alike = new ArrayList<>(0);
-            for (Chunk chunk : chunks) {
-                int[] rows = sieve.placesIn(chunk.hashes(column));
-                if (rows.length > 0) {
-                    Selection selection = Selection.of(rows, chunk.rows());
-                    selection.retain(chunk.live());
-                    add(chunk, selection, alike);
-                }
-            }
+            List<ColumnVector> alike = hashedAsIn(new HashSieve(sought.hashes()));
             Selection selection = Selection.all(candidates.size());
             selection.remove(candidates.nulls());
             if (!alike.isEmpty()) {
                 sought.retain(ValueSet.ofVectors(order, alike).complement(), selection);
             }
             return selection.isEmpty() ? null : candidates.take(selection.rows());
+        }
+
+        /** @param choice of rows, by their hashes */
+        private List<ColumnVector> among(UnaryOperator<int[]> choice) {
+            List<ColumnVector> found = new ArrayList<>(0);
+            for (Chunk chunk : chunks) {
+                int[] rows = choice.apply(chunk.hashes(column));
+                if (rows.length > 0) {
+                    Selection selection = Selection.of(rows, chunk.rows());
+                    selection.retain(chunk.live());
+                    add(chunk, selection, found);
+                }
+            }
+            return found;
         }
 
         private List<ColumnVector> select(Function<Chunk, Selection> rows) {

@@ -149,6 +149,7 @@ public final class Slices {
         for (TableSlices table : tables.values()) {
             for (SearchedColumn column : table.searchedColumns()) {
                 column.noteRound();
+                column.present().trim(oldest.batch);
                 for (KeptSlice slice : column.slices()) {
                     keepUp(slice, served.get(), oldest.batch);
                 }

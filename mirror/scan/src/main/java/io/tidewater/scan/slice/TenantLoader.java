@@ -34,6 +34,9 @@ final class TenantLoader implements Tenants {
             @Nullable Column column,
             List<Member> children) {}
 
+    /** Each costs a request for each tenant. An index has more only until its first build is merged. */
+    private static final int MOST_RUNS = 24;
+
     private static final int MOST_LISTED = 1 << 20;
     private static final int SHARE_LEFT_TO_QUERIES = 256;
 
@@ -191,7 +194,7 @@ final class TenantLoader implements Tenants {
     private @Nullable SearchedColumn searchedBy(int tableId, TableIndex index, boolean unused) {
         SearchedColumn searched =
                 slices.searched(tables, tableId, index.definition().columnId());
-        if (searched == null || !(unused || searched.isInUse())) {
+        if (searched == null || index.runs().size() > MOST_RUNS || !(unused || searched.isInUse())) {
             return null;
         }
         if (!searched.isInUse()) {
