@@ -62,3 +62,6 @@ One process read 30 kB of 600 objects 250 times a second, through a query node's
 Hedging was good enough, but every hedge asked the same leader for the name. A lookup that is 40 ms late now asks a majority of the voters (`consensus/Recall`), which stays linearizable.
 Caching names would have been simpler, and wrong after a delete. Three smaller changes went with it, and gained nothing that these runs can show:
 requests go to the least busy node, in the client and between store nodes, and a hedge that is answered promptly no longer makes later hedges wait longer.
+
+On separate machines an overloaded store then got 58,600 requests for 34,000 fetches, and its voters went through 20 elections. So after a burst, hedges and such lookups are now each limited to one request in ten,
+and a leader that still answers other lookups is waited for. The table is from before that. A leader that stays very slow will use up the budget.

@@ -27,6 +27,7 @@ final class SystemEnvironment implements Environment {
     /** Each wait for hedged requests is so many times as long as the one before, so that a slow service gets few of them. */
     private static final int GROWTH = 16;
 
+    private static final int HEDGE_BURST = 200;
     private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
     /** How long the quickest call of each of the last two hedged requests took, as a multiple of its caller's patience. A
@@ -40,6 +41,7 @@ final class SystemEnvironment implements Environment {
     }
 
     private volatile Lateness lateness = new Lateness(0, 0);
+    private final HedgeBudget hedges = new HedgeBudget(HEDGE_BURST);
     private final Executor io;
     private final Executor cpu;
 
@@ -129,14 +131,20 @@ final class SystemEnvironment implements Environment {
                 quickest.accumulateAndGet(nanoTime() - start, Math::min);
             }
         };
+        hedges.noteRequest();
         attempts.submit(timed);
         try {
             long wait = Math.max(SHORTEST_WAIT_NANOS, (long) (lateness.stretch() * (double) patience.toNanos()));
             int others = 0;
+            boolean isOverdue = false;
             Future<T> first;
             while ((first = attempts.poll(wait, TimeUnit.NANOSECONDS)) == null) {
-                attempts.submit(timed);
-                others++;
+                // Only the first hedge needs the budget, so that no call hangs for good.
+                if (isOverdue || hedges.tryHedge()) {
+                    attempts.submit(timed);
+                    others++;
+                }
+                isOverdue = true;
                 wait = LongMath.saturatedMultiply(wait, GROWTH);
             }
             for (; others > 0 && first.state() != Future.State.SUCCESS; others--) {

@@ -1,5 +1,6 @@
 package io.tidewater.store.namespace;
 
+import io.tidewater.base.HedgeBudget;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -25,8 +27,8 @@ final class SharedLookups {
 
     private static final Duration PATIENCE = Duration.ofMillis(40);
 
-    /** A leader that is late because all voters are busy must not make them much busier. */
-    private static final int MAX_RECALLS = 64;
+    /** Enough for an election. A leader that is late because all voters are busy must not make them much busier. */
+    private static final int RECALL_BURST = 300;
 
     interface Leader {
         Map<String, StoredObject> lookup(List<String> keys) throws IOException;
@@ -40,7 +42,8 @@ final class SharedLookups {
 
     private final Leader leader;
     private final Function<String, CompletableFuture<StoredObject>> voters;
-    private final Semaphore recalls = new Semaphore(MAX_RECALLS);
+    private final HedgeBudget recalls = new HedgeBudget(RECALL_BURST);
+    private final AtomicLong answeredBatches = new AtomicLong();
     private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
     private Batch open = new Batch();
 
@@ -53,17 +56,18 @@ final class SharedLookups {
     /** @param slack how long the lookup may wait for company */
     Optional<StoredObject> lookup(String key, Duration slack) throws IOException {
         Batch batch = join(key);
+        recalls.noteRequest();
         try {
             if (!isAnswered(batch, slack) && claim(batch)) {
                 Thread.startVirtualThread(() -> send(batch));
             }
-            if (isAnswered(batch, PATIENCE) || !recalls.tryAcquire()) {
+            long answered = answeredBatches.get();
+            // A leader that answers other lookups meanwhile is busy, not silent.
+            if (isAnswered(batch, PATIENCE) || answeredBatches.get() > answered || !recalls.tryHedge()) {
                 return Optional.ofNullable(batch.answer.get().get(key));
             }
             CompletableFuture<Map<String, StoredObject>> first = batch.answer.copy();
-            var _ = voters.apply(key)
-                    .whenComplete((_, _) -> recalls.release())
-                    .thenAccept(object -> first.complete(Map.of(key, object)));
+            var _ = voters.apply(key).thenAccept(object -> first.complete(Map.of(key, object)));
             return Optional.ofNullable(first.get().get(key));
         } catch (ExecutionException e) {
             throw new IOException(batch.answer.exceptionNow().getMessage(), e);
@@ -100,6 +104,7 @@ final class SharedLookups {
                 open = new Batch();
             }
             batch.answer.complete(leader.lookup(batch.keys));
+            answeredBatches.incrementAndGet();
         } catch (IOException | RuntimeException e) {
             batch.answer.completeExceptionally(e);
         } finally {
