@@ -77,6 +77,7 @@ An earlier run at a load of 225 had 380 ms with no fault while it was still load
 
 - Tenants' costs were kept by hash alone, so small tenants were taken for the large one that shared their place.
 - A pause of 50 ms made a second owner repeat a long query to its end. It is now stopped once the first answers probes again.
+- A node with a shape of all tenants kept small runs too, which then passed the shape by and loaded every tenant there.
 - Loading ahead ended before a child table had runs, which left the p99 at one request to the store. Each newly built index now starts another pass.
 
 ## Open

@@ -95,7 +95,7 @@ final class Forwarder {
     Optional<Answer> answer(SessionRun run) {
         BoundQuery query = run.query();
         Destination to = destinationOf(query).orElse(null);
-        if (to == null || maintained.hasAnswer(query)) {
+        if (to == null || goesToShapeHere(query)) {
             return Optional.empty();
         } else if (to.owner.equals(self)) {
             division.noteComputed(query.requests());
@@ -120,6 +120,12 @@ final class Forwarder {
         }
         return division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
                 .map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
+    }
+
+    /** A small run would pass the shape by, and load its tenant. */
+    private boolean goesToShapeHere(BoundQuery query) {
+        return maintained.hasAnswer(query)
+                && (JavaRuns.compiled(query).isEmpty() || !query.plan().sizes().isLikelySmall(query.sizeKey()));
     }
 
     private boolean fitsMessages(Destination to, BoundQuery query) {

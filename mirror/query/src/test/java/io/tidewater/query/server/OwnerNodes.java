@@ -42,6 +42,8 @@ import java.util.function.Function;
 final class OwnerNodes implements AutoCloseable {
     static final String PASSWORD = "secret";
 
+    Function<NodeContext, Policy> policy = Policy::of;
+
     private final List<Node> all = new CopyOnWriteArrayList<>();
     private final Path dir;
     private final TenantHistory history;
@@ -103,7 +105,7 @@ final class OwnerNodes implements AutoCloseable {
             var context = new NodeContext(config, self, false, Environment.SYSTEM);
             metrics = context.metrics();
             engine = new QueryEngine(EngineLimits.of(context), metrics);
-            shapes = new MaintainedQueries(mirror, store, Environment.SYSTEM, Policy.of(context));
+            shapes = new MaintainedQueries(mirror, store, Environment.SYSTEM, policy.apply(context));
             backend = new QueryBackend(
                     context, mirror, engine, shapes, users, network.orElse(this), () -> ClusterStatus.of(List.of()));
             server = PgServer.start(

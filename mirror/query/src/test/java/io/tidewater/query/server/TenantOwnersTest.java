@@ -12,6 +12,7 @@ import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.TenantHistory;
+import io.tidewater.maintained.ShapedNode;
 import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.query.server.OwnerNodes.Node;
 import io.tidewater.table.access.AccessBulletins;
@@ -41,6 +42,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,6 +178,28 @@ class TenantOwnersTest {
         assertThat(owner.count("translations")).isEqualTo(1);
         assertThat(asker.count("owner_answers")).isEqualTo(10);
         assertThat(asker.count("java_answers") + asker.count("duckdb_runs")).isZero();
+    }
+
+    @Test
+    void aShapeOfAllTenantsKeepsOnlyTheRunsThatItAnswers() throws SQLException {
+        nodes.policy = _ -> ShapedNode.EAGER;
+        Node shaped = nodes.start("always");
+        try (Connection session = shaped.connect("live?prepareThreshold=0")) {
+            LongSupplier passedOn = () -> {
+                long before = shaped.count("owner_answers");
+                IntStream.range(0, TenantHistory.TENANTS)
+                        .forEach(tenant -> assertThat(
+                                        outcome(session, "SELECT sum(amount) FROM orders WHERE tenant = ?", tenant))
+                                .noneMatch(row -> row.startsWith("ERROR")));
+                return shaped.count("owner_answers") - before;
+            };
+            rows(session, "SET tidewater.java_rows = 0");
+            Eventually.until(
+                    "its own shape answers all",
+                    () -> passedOn.getAsLong() == 0 && shaped.count("maintained_answers") > 0);
+            rows(session, "RESET tidewater.java_rows");
+            Eventually.until("small runs go to their owners", () -> passedOn.getAsLong() > 0);
+        }
     }
 
     @Test

@@ -55,8 +55,9 @@ class TenantOwnersIT {
                     CREATE POLICY own ON tickets USING (tenant = current_setting('app.tenant')::int);
                     CREATE POLICY own ON messages USING (ticket_id IN (SELECT id FROM tickets));
                     CREATE ROLE portal LOGIN; GRANT SELECT ON tickets, messages TO portal""");
+            // With a shape of its own, the asking node would need no owner.
             String options =
-                    "--store-nodes 1 --apply-nodes 1 --query-nodes 3 --store-latency none --set query.divide_tenants=always --set apply.interval=1s --source ";
+                    "--store-nodes 1 --apply-nodes 1 --query-nodes 3 --store-latency none --set query.divide_tenants=always --set query.maintained_memory=0 --set apply.interval=1s --source ";
             try (TestCluster cluster = TestCluster.up(dir, (options + postgres.url("postgres")).split(" ", -1));
                     ExecutorService threads = Executors.newCachedThreadPool()) {
                 cluster.awaitPostgres();
