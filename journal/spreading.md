@@ -47,3 +47,28 @@ From `EXPLAIN` on a lived-in history of 50M rows with three nodes. The last 15 m
 
 A query of many short parts would never count as long, and would take the heavy lane's places turn by turn. So the parts of one with over 32M rows for each node go straight to the places for long queries.
 A query that waits for its parts holds no place, or two nodes could wait for each other.
+
+## Four nodes against one
+
+A lived-in history of 80M rows (72M line items), with no writes, indexes, shapes or result cache, and S3's latency. Each query node had a 14 GB heap and was pinned to 4 of one AMD EPYC machine's 32 cores.
+Then three nodes were stopped. Times are in ms: the best after the first run, of four runs on four nodes and two on one, and of two and one for the last row. The host was shared, and repeats differed by up to a factor of two.
+
+| query | one node | four | gain |
+|---|---|---|---|
+| Line items by category | 1,045 | 670 | 1.6 |
+| Joined to shipments, by region and category | 1,978 | 873 | 2.3 |
+| Joined to shipments and customers, the top 20 customers | 1,394 | 437 | 3.2 |
+| By shipment, the top 10 | 790 | 484 | 1.6 |
+| The top 10 by an expression | 1,218 | 567 | 2.1 |
+| The last five minutes, joined, with an average of floats | 838 | 418 | 2.0 |
+| A percentile of 3M shipments by depot, by hashes | 454 | 294 | 1.5 |
+| Distinct customers of 3M invoices by day | 110 | 132 | 0.8 |
+| The join by region and category, with a memory cache of 100 MB | 5,099 | 1,896 | 2.7 |
+
+**The target of 3 is met by one query only.** The four nodes ran first, on new processes, and several of their times were still falling. That may be part of the gap, and it was not profiled.
+The loss on 3M rows suggests that `query.spread_rows` is a little low for cheap groupings.
+
+Lookups by key at 300 a second on the asking node had a p99 of 6.2 ms alone, and 7.6 ms beside one spread join after another.
+
+H5 took 1,171 to 3,061 ms (median 1,387) before totals moved to the new scheduler, and 1,200 to 4,523 (median 2,401) after, in five runs each.
+One difference was that the asking node now waited for a peer's share to be overdue. For totals it again takes over as soon as it is idle. That was not measured.

@@ -89,11 +89,15 @@ public final class Fragments {
     public List<Batch> run(List<Fragment> fragments, Snapshot snapshot, int affinity, RunningQuery query) {
         PartRunner<Fragment, List<Batch>> local =
                 (fragment, unwanted) -> QueryEngine.work(unwanted, () -> runHere(fragment, snapshot, unwanted));
-        Supplier<@Nullable List<Batch>> all =
-                () -> new Scatter<>(fragments, Crew.of(context, local, peers, CALLS), affinity, context.environment())
-                        .run(1, query, rows -> Work.charge(bytes(rows))).stream()
-                                .flatMap(List::stream)
-                                .toList();
+        Supplier<@Nullable List<Batch>> all = () -> new Scatter<>(
+                        fragments,
+                        Crew.of(context, local, peers, CALLS),
+                        affinity,
+                        Scatter.Takeover.ONCE_OVERDUE,
+                        context.environment())
+                .run(1, query, rows -> Work.charge(bytes(rows))).stream()
+                        .flatMap(List::stream)
+                        .toList();
         Fragment.Terms terms = fragments.getFirst().terms();
         List<CompletableFuture<byte[]>> holds = Crew.working(peers).stream()
                 .filter(_ -> terms.isLong())

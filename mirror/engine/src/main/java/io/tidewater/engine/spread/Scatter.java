@@ -58,6 +58,13 @@ final class Scatter<P, R> {
     /** The second failure suggests that the fault is the part's. */
     private static final int MOST_FAILURES = 2;
 
+    /** When this node, having nothing else to do, runs a part that a peer still has. */
+    enum Takeover {
+        /** For parts that fill its caches, or take places from other queries. */
+        ONCE_OVERDUE,
+        AT_ONCE
+    }
+
     private final class Task {
         final P part;
         final CompletableFuture<R> result = new CompletableFuture<>();
@@ -70,6 +77,7 @@ final class Scatter<P, R> {
     }
 
     private final Crew<P, R> crew;
+    private final Takeover takeover;
     private final Environment environment;
     private final List<Task> tasks;
     private final CompletableFuture<?> ended;
@@ -83,7 +91,8 @@ final class Scatter<P, R> {
     private long slowestNanos;
 
     /** @param firstNode where fewer parts than nodes begin, so that not all small queries load the same nodes */
-    Scatter(List<P> parts, Crew<P, R> crew, int firstNode, Environment environment) {
+    Scatter(List<P> parts, Crew<P, R> crew, int firstNode, Takeover takeover, Environment environment) {
+        this.takeover = takeover;
         this.crew = crew;
         this.environment = environment;
         tasks = parts.stream().map(Task::new).toList();
@@ -177,8 +186,9 @@ final class Scatter<P, R> {
     }
 
     private boolean isOverdue(Task task) {
-        return environment.nanoTime() - task.startNanos
-                > (finishedOne.isEmpty() ? FIRST_PATIENCE.toNanos() : GRACE.toNanos() + 2 * slowestNanos);
+        return takeover == Takeover.AT_ONCE
+                || environment.nanoTime() - task.startNanos
+                        > (finishedOne.isEmpty() ? FIRST_PATIENCE.toNanos() : GRACE.toNanos() + 2 * slowestNanos);
     }
 
     private @Nullable Task removeFirst(List<Task> among, Predicate<Task> test) {

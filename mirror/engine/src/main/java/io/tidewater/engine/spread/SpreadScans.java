@@ -73,7 +73,7 @@ public final class SpreadScans {
                 .map(newestFirst::get)
                 .toList();
         PartialAggregate<ColumnTotals> sum = ColumnTotals.of(split.columns().size());
-        return new Scatter<>(shares, crew, crew.here(), context.environment())
+        return new Scatter<>(shares, crew, crew.here(), Scatter.Takeover.AT_ONCE, context.environment())
                 .run(local.threads(), cancellation, _ -> {}).stream().reduce(sum.empty(), sum::merge);
     }
 }

@@ -121,7 +121,11 @@ class ScatterTest {
     private static List<String> run(int parts, List<PartRunner<Integer, String>> nodes, Cancellation cancellation) {
         List<String> arrived = new ArrayList<>();
         List<String> results = new Scatter<>(
-                        IntStream.range(0, parts).boxed().toList(), new Crew<>(nodes, 0), 0, Environment.SYSTEM)
+                        IntStream.range(0, parts).boxed().toList(),
+                        new Crew<>(nodes, 0),
+                        0,
+                        Scatter.Takeover.ONCE_OVERDUE,
+                        Environment.SYSTEM)
                 .run(1, cancellation, arrived::add);
         assertThat(arrived).containsExactlyInAnyOrderElementsOf(results);
         return results;
