@@ -72,3 +72,8 @@ Lookups by key at 300 a second on the asking node had a p99 of 6.2 ms alone, and
 
 H5 took 1,171 to 3,061 ms (median 1,387) before totals moved to the new scheduler, and 1,200 to 4,523 (median 2,401) after, in five runs each.
 One difference was that the asking node now waited for a peer's share to be overdue. For totals it again takes over as soon as it is idle. That was not measured.
+
+## Analysts at a tenth
+
+At 2 billion rows on four nodes, 87% of 2.5 analysts' queries a second timed out, and the garbage of their scans took the tenants' median to 3 s. Two rules followed, and neither has been measured at that size.
+Heavy scans rest while small queries start late (`HeavyPace`). A spread query whose part cannot start within a quarter of its time-out is refused, since parts that start late use the lane and then time out.

@@ -61,6 +61,7 @@ public final class QueryEngine implements AutoCloseable {
     private final Admission admission;
     private final UnsentResults unsent;
     private final ResultCache results;
+    private final HeavyPace pace = new HeavyPace(System::nanoTime);
     private final LongAdder heavyRuns = new LongAdder();
     private final LongAdder quickRunsInWorker = new LongAdder();
 
@@ -163,7 +164,11 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Runs a query on this thread. The task must {@link RunningQuery#giveWay} often. Null if it gave that, or ran out of time. */
     public <T> @Nullable T inJava(RunningQuery query, Supplier<@Nullable T> task) {
-        return admission.inJava(query, task);
+        long arrival = System.nanoTime();
+        return admission.<T>inJava(query, () -> {
+            pace.noteWait(System.nanoTime() - arrival);
+            return task.get();
+        });
     }
 
     /** From now on, an {@link Overload} lets no query wait for longer. Heavy ones wait as before. */
@@ -205,6 +210,7 @@ public final class QueryEngine implements AutoCloseable {
     private Outcome inHeavyLane(Job.Call call, Supplier<List<Scan>> scans, RunningQuery query, boolean isLong) {
         heavyRuns.increment();
         query.noteSlow();
+        query.usePace(pace);
         Supplier<Outcome> inHeavyLane =
                 () -> Objects.requireNonNull(workers.run(Order.RUN_HEAVY, call, scans.get(), query));
         for (int restarts = 0; ; restarts++) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -87,6 +88,7 @@ public final class RunningQuery implements Cancellation {
     private volatile long enteredNanos;
     private volatile LongSupplier timeElsewhere = () -> 0;
     private volatile IntSupplier freeThreads = () -> 0;
+    private volatile @Nullable HeavyPace pace;
     private Runnable whenSlow = () -> {};
     private @Nullable Gate place;
     private @Nullable Gate waitingRoom;
@@ -118,6 +120,22 @@ public final class RunningQuery implements Cancellation {
 
     String user() {
         return tenant.user();
+    }
+
+    void usePace(HeavyPace ofLane) {
+        pace = ofLane;
+    }
+
+    /** Scans some rows for the worker, and then rests for as long as its {@link HeavyPace} asks. */
+    <T> T atPace(Supplier<T> scanning) {
+        HeavyPace mine = pace;
+        if (mine == null) {
+            return scanning.get();
+        }
+        long before = THREADS.getCurrentThreadCpuTime();
+        T scanned = scanning.get();
+        LockSupport.parkNanos(mine.restAfter(THREADS.getCurrentThreadCpuTime() - before));
+        return scanned;
     }
 
     void useThreads(IntSupplier free) {

@@ -31,10 +31,12 @@ final class ScanFeeds {
         private final long id = ids.incrementAndGet();
         private final DuckQuery query;
         private final List<Scan> scans;
+        private final RunningQuery running;
         private final Map<Long, Pass> passes = new ConcurrentHashMap<>();
         private volatile @Nullable RuntimeException failure;
 
-        private Feed(DuckQuery query, List<Scan> scans) {
+        private Feed(DuckQuery query, List<Scan> scans, RunningQuery running) {
+            this.running = running;
             this.query = query;
             this.scans = scans;
         }
@@ -118,8 +120,8 @@ final class ScanFeeds {
     private final AtomicLong ids = new AtomicLong();
     private final Map<Long, Feed> feeds = new ConcurrentHashMap<>();
 
-    Feed add(DuckQuery query, List<Scan> scans) {
-        var feed = new Feed(query, scans);
+    Feed add(DuckQuery query, List<Scan> scans, RunningQuery running) {
+        var feed = new Feed(query, scans, running);
         feeds.put(feed.id, feed);
         return feed;
     }
@@ -174,7 +176,9 @@ final class ScanFeeds {
         int wantedChunks = link.readInt();
         List<long[]> block = new ArrayList<>();
         link.chunks().clear();
-        Then then = reading == null ? Then.FAILED : reading.fill(link.chunks(), wantedChunks, block);
+        Then then = reading == null
+                ? Then.FAILED
+                : reading.feed.running.atPace(() -> reading.fill(link.chunks(), wantedChunks, block));
         link.writeList(block, link::writeLongs)
                 .writeChoice(then)
                 .writeBoolean(link.chunks().hasGrown());

@@ -42,7 +42,7 @@ final class WorkerRun implements Outcome.Streaming {
         this.worker = worker;
         this.query = query;
         link = worker.borrowLink();
-        feed = worker.feeds().add(call.query(), scans);
+        feed = worker.feeds().add(call.query(), scans, query);
         query.useInterrupt(() -> worker.stop(feed.id()));
     }
 

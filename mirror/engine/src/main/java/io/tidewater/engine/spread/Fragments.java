@@ -3,6 +3,8 @@ package io.tidewater.engine.spread;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
@@ -11,6 +13,7 @@ import io.tidewater.base.Work;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.engine.Answer;
+import io.tidewater.engine.Failures;
 import io.tidewater.engine.FragmentCodec;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.QueryEngine;
@@ -22,10 +25,13 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceZones;
 import io.tidewater.table.vector.ColumnVector;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +46,7 @@ public final class Fragments {
     /** Asks a node to keep a snapshot for a long query, whose parts may come when it has long moved on. */
     private static final CallKind HOLD = new CallKind(18, CallKind.Traffic.BRIEF);
 
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
     private static final int MOST_HELD = 256;
 
     /** A result is on the heap as batches, in a buffer that doubles, and as a message. */
@@ -84,11 +91,16 @@ public final class Fragments {
      * The rows of all fragments, which stay charged to the calling thread's work.
      *
      * @param affinity equal for queries whose parts are best run by the same nodes
+     * @param timeout the statement's, or zero. It is refused if a part waits here for a quarter of that, so that those which start can end.
      * @throws PartsTooLarge if one has too many, or there is no memory for all
      */
-    public List<Batch> run(List<Fragment> fragments, Snapshot snapshot, int affinity, RunningQuery query) {
-        PartRunner<Fragment, List<Batch>> local =
-                (fragment, unwanted) -> QueryEngine.work(unwanted, () -> runHere(fragment, snapshot, unwanted));
+    public List<Batch> run(
+            List<Fragment> fragments, Snapshot snapshot, int affinity, Duration timeout, RunningQuery query) {
+        Duration patience = timeout.isZero()
+                ? ChronoUnit.FOREVER.getDuration()
+                : Comparators.max(LEAST_PATIENCE, timeout.dividedBy(4));
+        PartRunner<Fragment, List<Batch>> local = (fragment, unwanted) ->
+                QueryEngine.work(unwanted, () -> runHere(fragment, snapshot, patience, unwanted));
         Supplier<@Nullable List<Batch>> all = () -> new Scatter<>(
                         fragments,
                         Crew.of(context, local, peers, CALLS),
@@ -118,7 +130,7 @@ public final class Fragments {
             // The SQL names the source's zones by their digest.
             var _ = SourceZones.of(snapshot.database());
             try {
-                List<Batch> rows = runHere(fragment, snapshot, unwanted);
+                List<Batch> rows = runHere(fragment, snapshot, ChronoUnit.FOREVER.getDuration(), unwanted);
                 Work.charge((COPIES_WHILE_SENT - 1) * bytes(rows));
                 return FragmentCodec.encodeRows(Optional.of(rows));
             } catch (PartsTooLarge _) {
@@ -139,12 +151,24 @@ public final class Fragments {
                 .orElseThrow(() -> new IllegalStateException("This node has no snapshot at " + point));
     }
 
-    private List<Batch> runHere(Fragment fragment, Snapshot snapshot, Cancellation unwanted) {
+    private List<Batch> runHere(Fragment fragment, Snapshot snapshot, Duration patience, Cancellation unwanted) {
         Fragment.Terms terms = fragment.terms();
-        var part = new RunningQuery(terms.tenant(), unwanted);
+        var waiting = Stopwatch.createStarted();
+        var started = new AtomicBoolean();
+        var part = new RunningQuery(terms.tenant(), unwanted.and(() -> {
+            if (!started.get() && waiting.elapsed().compareTo(patience) > 0) {
+                throw Failures.heavyLaneBehind();
+            }
+        }));
         List<ScanRequest> requests =
                 terms.inputs().stream().map(input -> input.withTests(part)).toList();
-        var job = new Job(fragment.call(), () -> snapshot.scan(requests, part), null);
+        var job = new Job(
+                fragment.call(),
+                () -> {
+                    started.set(true);
+                    return snapshot.scan(requests, part);
+                },
+                null);
         List<Batch> rows = new ArrayList<>();
         try (Answer answer = engine.runPart(job, part, terms.isLong())) {
             long room = terms.maxBytes();

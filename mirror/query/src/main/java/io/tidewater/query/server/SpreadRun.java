@@ -69,6 +69,7 @@ final class SpreadRun implements Spreading {
                                 parts.fragments(split -> node.candidates(split, query.running())),
                                 query.scope().snapshot(),
                                 parts.affinity(),
+                                query.scope().settings().getDuration("statement_timeout"),
                                 query.running());
                 rest = Optional.of(left.with(plan.rest(), plan.table(), new GatheredRows(plan.columns(), rows)));
             } catch (PartsTooLarge _) {
@@ -90,7 +91,8 @@ final class SpreadRun implements Spreading {
 
     private void handOver(PgException failure) {
         query.running().check();
-        if (FINAL_ERRORS.contains(failure.state().code().substring(0, 2))) {
+        if (failure.state() == SqlState.INSUFFICIENT_RESOURCES
+                || FINAL_ERRORS.contains(failure.state().code().substring(0, 2))) {
             throw failure;
         }
         if (failure.state() == SqlState.INTERNAL_ERROR) {

@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,7 @@ class SpreadIT {
     private static final List<String> OPTIONS = List.of(
             "--query-nodes=3",
             "--set=query.spread_rows=0",
+            "--set=query.heavy_time=1m",
             "--set=query.maintained_memory=0",
             "--set=companion.programs=off",
             "--set=" + QueryExecutor.WITHOUT_JAVA);
@@ -86,6 +89,7 @@ class SpreadIT {
                     floatsAreRoundedOnce(both);
                     policiesHoldInEveryPart(both);
                     aQueryWithLargePartialResultsRunsWhole(both);
+                    aQueryThatCannotStartIsRefused(both);
                     aTimeoutStopsEveryPart(both);
                     partsOfStalledAndKilledPeersRunAgain(both);
                     assertThat(folder.resolve("logs/query-1.log"))
@@ -186,6 +190,29 @@ class SpreadIT {
         }
     }
 
+    /** Three take the heavy places, and keep them for longer than the fourth may wait. */
+    private static void aQueryThatCannotStartIsRefused(MirroredPostgres both) throws Exception {
+        List<Connection> sessions = new ArrayList<>();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (int i = 0; i < 4; i++) {
+                sessions.add(inTpch(both.live()));
+                update(sessions.getLast(), "SET statement_timeout = '16s'");
+            }
+            CompletableFuture<?>[] runs = sessions.stream()
+                    .map(live -> CompletableFuture.supplyAsync(
+                            () -> unchecked(live, ENDLESS + " WHERE n_nationkey > " + sessions.indexOf(live)), threads))
+                    .toArray(CompletableFuture<?>[]::new);
+            assertThatThrownBy(CompletableFuture.anyOf(runs)::join).hasMessageContaining("could not start");
+            for (Connection live : sessions) {
+                live.unwrap(PGConnection.class).cancelQuery();
+            }
+        }
+        for (Connection live : sessions) {
+            live.close();
+        }
+        awaitNoParts(both);
+    }
+
     private static void aTimeoutStopsEveryPart(MirroredPostgres both) throws SQLException {
         try (Connection live = inTpch(both.live())) {
             CompletableFuture<List<String>> cancelled = inBackground(live, ENDLESS);
@@ -197,6 +224,10 @@ class SpreadIT {
             update(live, "SET statement_timeout = '500ms'");
             assertThatThrownBy(() -> rows(live, ENDLESS)).hasMessageContaining("statement timeout");
         }
+        awaitNoParts(both);
+    }
+
+    private static void awaitNoParts(MirroredPostgres both) {
         for (String node : List.of("query-1", "query-2", "query-3")) {
             until(node + " has stopped its parts", () -> gauge(both, node, "queries_running") == 0);
         }
