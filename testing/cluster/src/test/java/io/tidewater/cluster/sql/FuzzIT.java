@@ -26,6 +26,9 @@ class FuzzIT {
             ? List.of(campaign("query", 10_000), campaign("ledger_query", 500))
             : List.of(campaign(System.getProperty("fuzz.kind"), 10_000));
 
+    /** The companion would answer what the dialect refuses, and so hide how much that is. */
+    private static final List<String> OPTIONS = List.of("--query-nodes=1", "--set=companion.programs=off");
+
     private static Campaign campaign(String kind, long queries) {
         return new Campaign(
                 kind,
@@ -36,7 +39,7 @@ class FuzzIT {
 
     @Test
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
-        MirroredPostgres.with(folder, LOCALE, Samples::create, Samples::change, both -> {
+        MirroredPostgres.with(folder, LOCALE, OPTIONS, Samples::create, Samples::change, both -> {
             for (QueryExecutor executor : QueryExecutor.values()) {
                 knownCasesAgree(both, executor);
             }
