@@ -6,6 +6,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.Addresses;
+import io.tidewater.query.view.OwnObjects;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Selection;
 import java.sql.Connection;
@@ -133,13 +134,22 @@ final class GrantOptions {
     }
 
     /** A user that is as at the source gets its tables from there, so a grant of one here would mislead. */
-    Grants addedTo(Grants held, Grants more) {
-        if (held.asSource() && !unrestricted && !more.tables().equals(Selection.NONE)) {
+    Grants addedTo(Grants held, List<Table> known) {
+        Grants more = toGrant(known);
+        if (held.asSource() && !unrestricted && choosesFromSource(more.tables(), known)) {
             throw new UserError(
                     "'%s' reads what its role may read at the source, so grant tables there. Only --feeds and --unrestricted apply here."
                             .formatted(user));
         }
         return held.plus(more);
+    }
+
+    private static boolean choosesFromSource(Selection chosen, List<Table> known) {
+        return chosen.all()
+                || known.stream()
+                        .anyMatch(table -> table.id < OwnObjects.FIRST_ID
+                                && (chosen.spans(table.schema)
+                                        || chosen.tableIds().contains(table.id)));
     }
 
     /** A feed shows its table's rows, so it goes with the table. Refuses what would leave something named readable. */
@@ -148,7 +158,7 @@ final class GrantOptions {
         if (unrestricted) {
             return held.withUnrestricted(all ? Set.of() : Sets.difference(held.unrestricted(), idsOf(named)));
         } else if (held.asSource()
-                && !named.tables().equals(Selection.NONE)
+                && choosesFromSource(named.tables(), known)
                 && !(idsOf(held).containsAll(idsOf(named)) && !all && schemas.isEmpty())) {
             throw new UserError(
                     "'%s' reads what its role may read at the source, so revoke tables there. Only --feeds and --unrestricted apply here."

@@ -81,7 +81,7 @@ public final class UserCommand {
         if (asSource && config.get(Settings.SOURCE_URL).isEmpty()) {
             throw new UserError("--as-source needs PostgreSQL as the source. The built-in one has no roles.");
         }
-        Grants grants = tables.addedTo(asSource ? Grants.AS_SOURCE : Grants.NONE, tables.toGrant(tables.known(config)));
+        Grants grants = tables.addedTo(asSource ? Grants.AS_SOURCE : Grants.NONE, tables.known(config));
         var credentials = new Credentials(name, password.get(), Secret.generate());
         access(config).update(list -> {
             if (name.equals(ClusterConfig.OWNER) || list.user(name).isPresent()) {
@@ -105,8 +105,8 @@ public final class UserCommand {
     void grant(@Mixin GrantOptions tables, @Mixin DirOption folder) throws SQLException {
         tables.requireSome();
         ClusterConfig config = folder.open().config();
-        Grants more = tables.toGrant(tables.known(config));
-        change(config, tables.user, user -> user.withGrants(tables.addedTo(user.grants(), more)));
+        List<GrantOptions.Table> known = tables.known(config);
+        change(config, tables.user, user -> user.withGrants(tables.addedTo(user.grants(), known)));
     }
 
     @Command(

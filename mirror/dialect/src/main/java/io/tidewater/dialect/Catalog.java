@@ -58,6 +58,16 @@ public interface Catalog {
         return Optional.empty();
     }
 
+    /** What the query of a view of the mirror's own may name, and with which rights. */
+    default Catalog within(Relation.OwnView view) {
+        return this;
+    }
+
+    /** With the types that its query now gives them. */
+    default List<ResultColumn> columnsOf(Relation.OwnView view) {
+        throw new IllegalArgumentException("This catalog has no view " + view.name());
+    }
+
     /** The name of the source's database, if it is known. */
     default Optional<String> sourceDatabase() {
         return Optional.empty();

@@ -73,6 +73,31 @@ public sealed interface Relation {
         }
     }
 
+    /**
+     * A view that a user has created in the mirror.
+     *
+     * @param literals how its quoted literals were read at its creation
+     * @param invoker whether its reader needs grants on its inputs
+     */
+    record OwnView(
+            String schema,
+            String name,
+            String sql,
+            List<String> columns,
+            List<Mention> inputs,
+            Conventions.Times literals,
+            boolean invoker,
+            boolean barrier)
+            implements Relation {}
+
+    /**
+     * A relation that a query names.
+     *
+     * @param written its schema is empty if the search path has found it
+     * @param columns those that it had when the query was first analyzed
+     */
+    record Mention(Name written, Name meant, List<String> columns) {}
+
     record Name(String schema, String name) {}
 
     /**

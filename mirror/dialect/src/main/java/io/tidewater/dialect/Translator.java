@@ -120,6 +120,17 @@ public final class Translator {
         var _ = Parser.query(sql);
     }
 
+    /** The relations that a query which can be translated names itself. */
+    public static List<Relation.Mention> mentions(Request request) {
+        return Analysis.of(
+                        Parser.query(request.sql()),
+                        request.parameterOids(),
+                        LiteralOperands.none(),
+                        request.conventions(),
+                        request.catalog())
+                .mentions();
+    }
+
     /** Whether two requests compute the same, in the same way. */
     public static boolean agree(Request first, Request second) {
         Translation one = translate(first);

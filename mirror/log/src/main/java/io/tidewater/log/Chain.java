@@ -163,6 +163,11 @@ public final class Chain {
         return founded;
     }
 
+    /** One request, which is not repeated. Since the head is never deleted, no floor has to confirm it. */
+    public boolean hasEntryAfter(LogSlot slot) {
+        return !store.list(name + "/", key(slot.value()), 1).isEmpty();
+    }
+
     /** The oldest entry that is kept, if it is a foundation. */
     public Optional<Entry> foundation() {
         return peek(floor()).filter(Entry::isFoundation);

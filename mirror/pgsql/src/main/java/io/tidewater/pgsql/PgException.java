@@ -49,7 +49,7 @@ public final class PgException extends RuntimeException {
         return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
                 .withHint(
                         command.equals("CREATE")
-                                ? "The mirror keeps no lasting tables of its own. Create a view at the source, which is always current here, or use CREATE TEMP TABLE."
+                                ? "The mirror keeps no lasting tables of its own. Create a view, which is always current here, or use CREATE TEMP TABLE."
                                 : "Send changes to the source database.");
     }
 

@@ -4,6 +4,7 @@ import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tidewater.dialect.Actor;
@@ -117,6 +118,9 @@ final class RelationDeclarations {
                     .orElseThrow(() -> Relation.SourceView.refusal(
                             view.name(), "the companion cannot tell the collations of its columns"));
         }
+        if (relation instanceof Relation.OwnView && mayHaveOwnCollation(relation)) {
+            throw Relation.SourceView.refusal(name.name(), "the companion cannot tell the collations of its columns");
+        }
         return scanned(name, relation);
     }
 
@@ -211,8 +215,10 @@ final class RelationDeclarations {
 
     private List<Attribute> attributes(ObjectName name, Relation relation) {
         if (!(relation instanceof Relation.Table table)) {
-            return ((Relation.SourceView) relation)
-                    .columns().stream()
+            return (relation instanceof Relation.OwnView own
+                            ? catalog().columnsOf(own)
+                            : ((Relation.SourceView) relation).columns())
+                    .stream()
                             .map(column -> new Attribute(
                                     0,
                                     column.name(),
@@ -255,6 +261,16 @@ final class RelationDeclarations {
                                 && column.collation() != column.type().defaultCollation());
             case Relation.SourceView view ->
                 view.sql().contains(" COLLATE ") || inputs(view).anyMatch(this::mayHaveOwnCollation);
+            case Relation.OwnView view ->
+                Ascii.toLowerCase(view.sql()).contains("collate")
+                        || view.inputs().stream()
+                                .flatMap(input ->
+                                        catalog()
+                                                .relation(
+                                                        input.meant().schema(),
+                                                        input.meant().name())
+                                                .stream())
+                                .anyMatch(this::mayHaveOwnCollation);
             case Relation.View _ -> true;
         };
     }

@@ -52,7 +52,8 @@ public final class Analysis {
             List<ResultColumn> columns,
             List<SqlType> parameterTypes,
             List<Relation> guarded,
-            boolean policiesReadTables) {}
+            boolean policiesReadTables,
+            List<Relation.Mention> mentions) {}
 
     final Conventions conventions;
 
@@ -64,6 +65,7 @@ public final class Analysis {
     final Functions functions;
     final QueryAnalyzer queries = new QueryAnalyzer(this);
     final ViewAnalyzer views = new ViewAnalyzer(this);
+    final OwnViewAnalyzer ownViews = new OwnViewAnalyzer(this);
     final FunctionBodies bodies = new FunctionBodies(this);
     final FunctionInliner inliner = new FunctionInliner(this);
     final Readers readers = new Readers();
@@ -130,7 +132,8 @@ public final class Analysis {
                 columns,
                 analysis.parameters.resolved(),
                 analysis.views.guarded(),
-                analysis.policies.haveReadTables());
+                analysis.policies.haveReadTables(),
+                analysis.ownViews.mentions());
     }
 
     /**

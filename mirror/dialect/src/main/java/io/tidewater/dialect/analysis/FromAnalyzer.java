@@ -88,7 +88,12 @@ final class FromAnalyzer {
         return alias == null ? rows.named(name, List.of()) : rows.named(alias.name(), alias.columns());
     }
 
-    private Input table(Source.Table source) {
+    private Input table(Source.Table written) {
+        Supplier<Input> common = written.schema() == null ? outer.commonTables().get(written.name()) : null;
+        if (common != null) {
+            return aliased(common.get(), written.name(), written.alias());
+        }
+        Source.Table source = analysis.ownViews.meant(written);
         if (source.database() != null && !source.database().equals(analysis.catalog.database())) {
             throw new PgException(
                             SqlState.FEATURE_NOT_SUPPORTED,
@@ -96,10 +101,7 @@ final class FromAnalyzer {
                                     .formatted(source.database(), source.schema(), source.name()))
                     .at(source.offset());
         }
-        Supplier<Input> common = source.schema() == null ? outer.commonTables().get(source.name()) : null;
-        if (common != null) {
-            return aliased(common.get(), source.name(), source.alias());
-        }
+
         String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
         Optional<Relation.Bound> bound = analysis.views.binding(source);
         if (bound.isEmpty()) {
@@ -127,19 +129,21 @@ final class FromAnalyzer {
         analysis.views.noteRead(relation);
         Set<String> closed = analysis.catalog.closedColumns(relation, analysis.readers.reader());
         List<Expr> key = new ArrayList<>();
-        Input rows = switch (relation) {
+        Input rows = analysis.ownViews.expanding(() -> switch (relation) {
+            case Relation.OwnView view -> analysis.ownViews.rows(view, source.offset());
             case Relation.View view ->
                 analysis.queries
                         .analyze(Parser.query(view.sql()), Scope.ofDefinition(List.of()))
                         .asInput(functions);
             case Relation.SourceView view -> analysis.views.rows(view, source.offset());
             case Relation.Table table -> scan(table, source, key);
-        };
+        });
         analysis.closed.add(relation, rows.names().columns(), closed);
         rows.names().columns().forEach(column -> analysis.learn(column.value().type()));
         List<NamedValue> columns = bound
                 .map(it -> analysis.views.columnsThen(it, rows.names().columns()))
-                .orElse(rows.names().columns())
+                .orElseGet(() -> analysis.ownViews.columns(
+                        written, relation, rows.names().columns()))
                 .stream()
                 .map(column -> column.from(() -> analysis.catalog.origin(relation, column.name())))
                 .toList();

@@ -66,9 +66,10 @@ final class ViewAnalyzer {
         return text(sql, Optional.of(new Bindings(readable, calls)), part);
     }
 
-    /** Analyzes a function's quoted body. */
+    /** Analyzes a function's quoted body, or the query of a view of the mirror's own. */
     <T> T unbound(String sql, Supplier<T> part) {
-        return text(sql, Optional.empty(), part);
+        return analysis.functions.readingLiteralsAs(
+                analysis.conventions.literals(), () -> text(sql, Optional.empty(), part));
     }
 
     private <T> T text(String sql, Optional<Bindings> own, Supplier<T> part) {
@@ -103,9 +104,9 @@ final class ViewAnalyzer {
         }
     }
 
-    Input rows(Relation.SourceView view, int offset) {
-        var opened = new Open(view, analysis.readers.call());
-        if (open.contains(opened)) {
+    /** @param isOpen whether the view's own query has led here */
+    void checkExpansion(Relation view, boolean isOpen) {
+        if (isOpen) {
             throw new PgException(
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "infinite recursion detected in rules for relation \"" + view.name() + "\"");
@@ -114,6 +115,11 @@ final class ViewAnalyzer {
                     SqlState.STATEMENT_TOO_COMPLEX,
                     "the query reads views more than %d times, counting those within views".formatted(MAX_EXPANSIONS));
         }
+    }
+
+    Input rows(Relation.SourceView view, int offset) {
+        var opened = new Open(view, analysis.readers.call());
+        checkExpansion(view, open.contains(opened));
         Supplier<Input> query = () -> bound(
                 view.sql(),
                 view.inputs(),

@@ -27,7 +27,7 @@ public final class Functions {
         }
     }
 
-    private final Conventions conventions;
+    private Conventions conventions;
 
     private final Supplier<Catalog> catalog;
     private final ParameterTypes parameters;
@@ -104,6 +104,17 @@ public final class Functions {
 
     Conventions conventions() {
         return conventions;
+    }
+
+    /** For a part of the statement that was written under other settings. */
+    public <T> T readingLiteralsAs(Conventions.Times literals, Supplier<T> part) {
+        Conventions outer = conventions;
+        conventions = outer.withLiterals(literals);
+        try {
+            return part.get();
+        } finally {
+            conventions = outer;
+        }
     }
 
     /** The session's zone as an argument. */

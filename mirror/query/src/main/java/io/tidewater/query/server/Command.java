@@ -10,6 +10,8 @@ import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.query.view.ViewCommand;
+import io.tidewater.query.view.ViewCommandParser;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -44,13 +46,16 @@ sealed interface Command {
     /** {@code LOCK} in the mode of a reader. A read's tables cannot change under it, so they only have to exist. */
     record Lock(List<String> tables) implements Command {}
 
+    /** A change to the mirror's own schemas or views. */
+    record Define(ViewCommand change) implements Command {}
+
     default Optional<String> queryInside() {
         return switch (this) {
             case Select select -> Optional.of(select.query);
             case Copy copy -> Optional.of(copy.query);
             case Explain explain -> Optional.of(explain.query);
             case Declare declare -> Optional.of(declare.query);
-            case Fetch _, Close _, Lock _ -> Optional.empty();
+            case Fetch _, Close _, Lock _, Define _ -> Optional.empty();
         };
     }
 
@@ -107,7 +112,9 @@ sealed interface Command {
                 tokens.expectEnd();
                 return close;
             }
-            return new Select(query(tokens.sql().length()));
+            return ViewCommandParser.parse(tokens)
+                    .<Command>map(Define::new)
+                    .orElseGet(() -> new Select(query(tokens.sql().length())));
         }
 
         /** The text from here to {@code end}, behind spaces so that errors point at the right place. */

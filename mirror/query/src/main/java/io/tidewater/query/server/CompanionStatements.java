@@ -12,6 +12,7 @@ import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.SqlText;
 import io.tidewater.engine.Tenant;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Buffer;
 import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.lexer.Quoting;
@@ -25,6 +26,7 @@ import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.activity.StatementRun;
+import io.tidewater.query.view.ViewCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +74,11 @@ final class CompanionStatements {
         Command command = use.writes() && !text.isKeyword(0, "copy", "declare")
                 ? new Command.Select(text.sql())
                 : Command.parse(withColumns(text));
+        if (command instanceof Command.Define(ViewCommand change)) {
+            throw new PgException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute %s on lasting and temporary objects together".formatted(change.tag()));
+        }
         var query = new Described(
                 sql,
                 SqlText.of(command.queryInside().orElseThrow(() -> new Declined("this is no query"))),

@@ -8,10 +8,13 @@ import com.google.common.hash.HashCode;
 import io.tidewater.base.Json;
 import io.tidewater.follow.Database;
 import io.tidewater.query.server.Translations.Translated;
+import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.view.OwnObjects;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.access.SourceAccess;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The plans that peers have defined, by digest. A run of a known one is neither parsed nor translated here. */
@@ -20,6 +23,7 @@ final class PeerPlans {
 
     private final Translations translations;
     private final NewestAccess ownAccess;
+    private final Supplier<OwnObjects> views;
     private final Cache<HashCode, Defined> plans = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(MOST_CHARACTERS)
@@ -32,7 +36,8 @@ final class PeerPlans {
     private final Cache<String, SourceAccess> records =
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
-    PeerPlans(Translations translations, NewestAccess ownAccess) {
+    PeerPlans(Translations translations, NewestAccess ownAccess, Supplier<OwnObjects> views) {
+        this.views = views;
         this.translations = translations;
         this.ownAccess = ownAccess;
     }
@@ -76,11 +81,12 @@ final class PeerPlans {
         /** Empty if the plan comes out otherwise here. */
         Optional<QueryPlan> at(Snapshot snapshot) {
             Translated known = last;
-            if (known != null && known.plan().namespace().equals(translations.namespace(snapshot))) {
+            RelationNamespace namespace = translations.namespace(snapshot, views.get());
+            if (known != null && known.plan().namespace().equals(namespace)) {
                 translations.keep(known);
                 return Optional.of(known.plan());
             }
-            Optional<Translated> made = definition.translate(translations, snapshot, record);
+            Optional<Translated> made = definition.translate(translations, namespace, snapshot, record);
             last = made.orElse(null);
             return made.map(Translated::plan);
         }

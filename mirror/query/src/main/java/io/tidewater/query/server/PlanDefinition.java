@@ -9,16 +9,12 @@ import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgsql.codec.DateStyle;
-import io.tidewater.pgsql.codec.InputStyle;
-import io.tidewater.pgsql.codec.IntervalStyle;
-import io.tidewater.pgsql.codec.OwnAbbreviations;
-import io.tidewater.pgsql.codec.TimeZones;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.query.server.SessionConventions.Meaning;
 import io.tidewater.query.server.Translations.Translated;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
+import io.tidewater.query.view.PortableTimes;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
@@ -37,14 +33,14 @@ import java.util.Set;
  *
  * @param sql with parameters in place of the literals that vary
  * @param access the {@linkplain SourceAccess#digest digest} of the record
- * @param fingerprint of the plan, which another release may make otherwise
+ * @param fingerprint of the plan, which another release, or a node that knows other views, may make otherwise
  */
 record PlanDefinition(
         String sql,
         List<Integer> parameterOids,
         List<LiteralType> literalTypes,
-        Times times,
-        Times literals,
+        PortableTimes times,
+        PortableTimes literals,
         Map<Convention, String> unfollowed,
         boolean dumps,
         String database,
@@ -60,22 +56,6 @@ record PlanDefinition(
         long fingerprint) {
     record LiteralType(Kind kind, int precision, int scale) {}
 
-    record Times(String zone, DateStyle.Order order, IntervalStyle intervals, Set<String> abbreviations) {
-        static Times of(Conventions.Times times) {
-            InputStyle style = times.style();
-            return new Times(
-                    times.zone().getId(),
-                    style.order(),
-                    style.intervals(),
-                    ImmutableSortedSet.copyOf(style.abbreviations().names()));
-        }
-
-        Conventions.Times parsed() {
-            return new Conventions.Times(
-                    TimeZones.ofId(zone), new InputStyle(order, intervals, new OwnAbbreviations(abbreviations)));
-        }
-    }
-
     /** Sets and maps are sorted, so that all nodes write one plan alike. */
     static PlanDefinition of(Translated translated, Meaning meaning, String database) {
         Translator.Request request = translated.request();
@@ -88,8 +68,8 @@ record PlanDefinition(
                 request.literalTypes().stream()
                         .map(type -> new LiteralType(type.kind(), type.precision(), type.scale()))
                         .toList(),
-                Times.of(conventions.times()),
-                Times.of(conventions.literals()),
+                PortableTimes.of(conventions.times()),
+                PortableTimes.of(conventions.literals()),
                 ImmutableSortedMap.copyOf(conventions.unfollowed()),
                 conventions.dumps(),
                 database,
@@ -106,10 +86,11 @@ record PlanDefinition(
     }
 
     /** Empty if the plan comes out otherwise here. */
-    Optional<Translated> translate(Translations translations, Snapshot at, SourceAccess record) {
+    Optional<Translated> translate(
+            Translations translations, RelationNamespace namespace, Snapshot at, SourceAccess record) {
         // That makes the source's zones known by their ids.
         var _ = SourceZones.of(at.database());
-        RelationNamespace namespace = translations.namespace(at);
+
         var rights = new Rights(
                 new Grants(owner, asSource, Selection.ALL, Selection.ALL, unrestricted),
                 record,
@@ -129,7 +110,10 @@ record PlanDefinition(
 
     private static long fingerprintOf(QueryPlan plan) {
         return Hashing.farmHashFingerprint64()
-                .hashString(plan.translation().sql(), UTF_8)
+                .hashString(
+                        plan.translation().sql()
+                                + (plan.readsOwnView() ? plan.namespace().own().digest() : ""),
+                        UTF_8)
                 .asLong();
     }
 }

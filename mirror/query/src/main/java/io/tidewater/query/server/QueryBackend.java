@@ -65,7 +65,8 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 context, engine, maintained, spread, new SpreadQueries(context, fragments, mirror::splitRunner));
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
-        var runs = new PeerRuns(context, mirror, router, new PeerPlans(translations, users.access()), division);
+        var runs = new PeerRuns(
+                context, mirror, router, new PeerPlans(translations, users.access(), users.views()::current), division);
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
         ownTenants = new OwnTenants(context, asOwner, peers, division, () -> mirror.latest(Database.LIVE));
         shared = new Shared(

@@ -1,6 +1,7 @@
 package io.tidewater.query.server;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
@@ -38,6 +39,15 @@ import org.jspecify.annotations.Nullable;
 final class QueryPlan {
     /** Tables about nodes rather than about data, which are needed most when no read is possible. */
     private static final Set<String> NODE_STATE = Set.of("status", "nodes", "shapes", "statements", "pg_stat_activity");
+
+    private static final Set<String> LISTING_VIEWS = Set.of(
+            "pg_class",
+            "pg_namespace",
+            "pg_attribute",
+            "pg_description",
+            "views",
+            "tidewater_view_ids",
+            "tidewater_view_queries");
 
     private static final long BRIEF_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -78,7 +88,9 @@ final class QueryPlan {
             }
         }
         rules = translation.guarded().stream()
-                .filter(relation -> relation instanceof Relation.SourceView || namespace.mirrored(relation) != null)
+                .filter(relation -> relation instanceof Relation.SourceView
+                        || relation instanceof Relation.OwnView
+                        || namespace.mirrored(relation) != null)
                 .map(relation -> namespace.rule(relation.schema(), relation.name()))
                 .toList();
     }
@@ -183,6 +195,17 @@ final class QueryPlan {
 
     boolean readsSameTablesAs(QueryPlan other) {
         return mirrored.equals(other.mirrored);
+    }
+
+    boolean readsOwnView() {
+        return Iterables.any(translation.guarded(), Relation.OwnView.class::isInstance);
+    }
+
+    boolean listsViews() {
+        return mirrored.size() < translation.scans().size()
+                && Iterables.any(
+                        translation.scans(),
+                        scan -> LISTING_VIEWS.contains(scan.table().name()));
     }
 
     boolean readsOnlyNodeState() {

@@ -75,6 +75,7 @@ final class QueryRunner implements AutoCloseable {
     private final Environment environment;
     private final Client client;
     private final SessionReads reads;
+    private final SessionViews views;
     private final SessionConventions conventions;
     private final DescriptionGate description;
     private final SessionRights rights;
@@ -85,7 +86,8 @@ final class QueryRunner implements AutoCloseable {
     private long transactions;
     private @Nullable Context context;
 
-    QueryRunner(Shared shared, Client client, SessionReads reads) {
+    QueryRunner(Shared shared, Client client, SessionReads reads, SessionViews views) {
+        this.views = views;
         this.shared = shared;
         this.client = client;
         this.reads = reads;
@@ -101,6 +103,7 @@ final class QueryRunner implements AutoCloseable {
     }
 
     void noteMessage() {
+        views.noteMessage();
         messageArrival = environment.now();
     }
 
@@ -133,12 +136,26 @@ final class QueryRunner implements AutoCloseable {
     PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
         StatementRun refused = shared.activity().begin(client, statement);
         try {
-            return rights.patiently(() -> describe(statement, query, declaredTypes));
+            return patiently(() -> {
+                PreparedQuery prepared = describe(statement, query, declaredTypes);
+                return catchUpWithViews(prepared) ? describe(statement, query, declaredTypes) : prepared;
+            });
         } catch (RuntimeException e) {
             refused.failed(e);
             refused.end(0);
             throw e;
         }
+    }
+
+    private <T> T patiently(Supplier<T> step) {
+        return rights.patiently(() -> views.patiently(step));
+    }
+
+    @CanIgnoreReturnValue
+    private boolean catchUpWithViews(PreparedQuery query) {
+        return views.catchUpFor(
+                query.reading().translated().plan(),
+                conventions.meaning().rights().grants());
     }
 
     /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
@@ -215,7 +232,7 @@ final class QueryRunner implements AutoCloseable {
             reads.checkWanted();
             reads.checkAge(startNanos);
         };
-        Supplier<T> attempt = () -> rights.patiently(() -> {
+        Supplier<T> attempt = () -> patiently(() -> {
             Snapshot snapshot = description.await(statement);
             RelationNamespace namespace = enter(Optional.of(snapshot));
             if (isRead) {
@@ -298,7 +315,8 @@ final class QueryRunner implements AutoCloseable {
             if (!query.readsOnlyNodeState() && rights.dependOnSource()) {
                 reads.catchUpWithLive();
             }
-            T result = rights.patiently(
+            catchUpWithViews(query);
+            T result = patiently(
                     () -> query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard, query.isBrief()));
             if (!query.readsOnlyNodeState()) {
                 conventions.noteRead();
@@ -351,7 +369,8 @@ final class QueryRunner implements AutoCloseable {
     private RelationNamespace enter(Optional<Snapshot> snapshot) {
         snapshot.ifPresent(this::follow);
         conventions.take(rights.at(snapshot));
-        return snapshot.map(shared.translations()::namespace).orElse(RelationNamespace.EMPTY);
+        return snapshot.map(at -> shared.translations().namespace(at, views.seen()))
+                .orElse(RelationNamespace.EMPTY);
     }
 
     private Reading read(RelationNamespace namespace, String query, List<Integer> oids) {

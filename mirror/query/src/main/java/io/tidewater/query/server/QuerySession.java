@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import io.tidewater.base.Settings;
 import io.tidewater.companion.CompanionSession;
 import io.tidewater.dialect.Translator;
+import io.tidewater.engine.QueryEngine;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -15,6 +16,7 @@ import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
+import io.tidewater.query.view.ViewCommand;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
 import java.util.Map;
@@ -44,12 +46,14 @@ final class QuerySession implements Session {
     private final Shared shared;
     private final Client client;
     private final SessionReads reads;
+    private final SessionViews views;
     private final QueryRunner runner;
     private final CompanionSession companion;
     private final CompanionStatements companionStatements;
     private final CompanionRouting routing;
     private final Cursors cursors = new Cursors();
     private final DumpWarnings dumpWarnings = new DumpWarnings();
+    private boolean isReadOnly;
 
     QuerySession(Shared shared, Client client, Database database) {
         this.shared = shared;
@@ -60,7 +64,8 @@ final class QuerySession implements Session {
                 client,
                 shared.context().environment(),
                 shared.context().get(Settings.TABLES_RETENTION));
-        runner = new QueryRunner(shared, client, reads);
+        views = new SessionViews(shared.users(), reads);
+        runner = new QueryRunner(shared, client, reads, views);
         companion = new CompanionSession(shared.companion());
         companionStatements = new CompanionStatements(shared, client, reads, runner, cursors, companion);
         routing = new CompanionRouting(
@@ -113,6 +118,8 @@ final class QuerySession implements Session {
                         () -> fetch.move() ? List.of() : cursors.fields(fetch.cursor()),
                         _ -> cursors.fetch(fetch));
             case Command.Lock lock -> new LockStatement(declaredTypes, () -> lock(sql, lock));
+            case Command.Define(ViewCommand change) ->
+                statement(new PreparedQuery.Parameters(declaredTypes, Map.of()), List::of, _ -> define(sql, change));
             case Command.Close close ->
                 statement(
                         new PreparedQuery.Parameters(declaredTypes, Map.of()),
@@ -135,6 +142,25 @@ final class QuerySession implements Session {
         return rows;
     }
 
+    private Result define(String sql, ViewCommand command) {
+        if (isReadOnly || reads.readsPast()) {
+            throw new PgException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute %s %s"
+                            .formatted(
+                                    command.tag(),
+                                    isReadOnly ? "in a read-only transaction" : "under " + PastRules.AS_OF));
+        }
+        views.requireNewest();
+        return runner.atOnePosition(sql, false, standpoint -> {
+            var change = new ViewChange(shared.users(), client, standpoint);
+            views.change(
+                    standpoint.meaning().rights().grants(),
+                    QueryEngine.work(reads::checkWanted, () -> change.of(command)));
+            return Result.Done.of(command.tag());
+        });
+    }
+
     private Result lock(String sql, Command.Lock lock) {
         if (!client.inTransactionBlock()) {
             throw new PgException(
@@ -150,6 +176,7 @@ final class QuerySession implements Session {
     public void begin(TransactionMode mode) {
         reads.beginTransaction(mode.isolation().keepsSnapshot());
         runner.beginTransaction();
+        isReadOnly = mode.readOnly();
         companion.begin(mode.readOnly());
     }
 
@@ -184,7 +211,7 @@ final class QuerySession implements Session {
 
     @Override
     public Runnable savepoint() {
-        List<Runnable> undo = List.of(cursors.savepoint(), companion.savepoint());
+        List<Runnable> undo = List.of(cursors.savepoint(), companion.savepoint(), views.savepoint());
         return () -> undo.forEach(Runnable::run);
     }
 
@@ -206,7 +233,13 @@ final class QuerySession implements Session {
 
     @Override
     public void commit() {
-        endTransaction(true);
+        boolean committed = false;
+        try {
+            views.commit();
+            committed = true;
+        } finally {
+            endTransaction(committed);
+        }
     }
 
     @Override
@@ -216,6 +249,7 @@ final class QuerySession implements Session {
 
     private void endTransaction(boolean committed) {
         cursors.endTransaction(committed);
+        views.endTransaction();
         reads.endTransaction();
         runner.endTransaction();
         companionStatements.forgetCopy();

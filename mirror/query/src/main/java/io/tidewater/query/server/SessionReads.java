@@ -107,6 +107,10 @@ final class SessionReads {
         return pinned != null || readsPast();
     }
 
+    boolean mayBeCutOff() {
+        return wishes().whenCutOff;
+    }
+
     boolean readsPast() {
         return wishes().asOf.isPresent();
     }

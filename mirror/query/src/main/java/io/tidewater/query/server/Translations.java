@@ -20,6 +20,7 @@ import io.tidewater.dialect.literal.Variation;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.type.Values;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.view.OwnObjects;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
@@ -47,11 +48,14 @@ final class Translations {
             Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_CHARACTER);
 
     /** Snapshots share one list and one set of attributes for as long as their schemas hold, so identity will do. */
-    private record Schemas(List<TableSchema> tables, Attributes database) {
+    private record Schemas(List<TableSchema> tables, Attributes database, OwnObjects own) {
         @Override
         @SuppressWarnings("ReferenceEquality")
         public boolean equals(Object other) {
-            return other instanceof Schemas that && tables == that.tables && database == that.database;
+            return other instanceof Schemas that
+                    && tables == that.tables
+                    && database == that.database
+                    && own == that.own;
         }
 
         @Override
@@ -156,7 +160,7 @@ final class Translations {
     private final LoadingCache<Schemas, RelationNamespace> namespaces = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(16)
-            .build(schemas -> new RelationNamespace(schemas.tables(), schemas.database()));
+            .build(schemas -> new RelationNamespace(schemas.tables(), schemas.database(), schemas.own()));
 
     private final RecurringCache<Key, Cached> plans = new RecurringCache<>(MAX_CHARACTERS, Cached::characters);
 
@@ -173,8 +177,8 @@ final class Translations {
                 "", List.of(), knownConventions.intern(conventions), knownCatalogs.intern(catalog));
     }
 
-    RelationNamespace namespace(Snapshot snapshot) {
-        return namespaces.get(new Schemas(snapshot.tables(), snapshot.database()));
+    RelationNamespace namespace(Snapshot snapshot, OwnObjects own) {
+        return namespaces.get(new Schemas(snapshot.tables(), snapshot.database(), own));
     }
 
     /**

@@ -12,6 +12,8 @@ import io.tidewater.objects.StoreException;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.query.view.OwnObjectLog;
+import io.tidewater.query.view.OwnObjects;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
@@ -22,6 +24,7 @@ import io.tidewater.table.access.User;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +55,7 @@ public final class Users {
     private final Mirror mirror;
     private final ScramVerifier owner;
     private final AccessStore store;
+    private final OwnObjectLog views;
     private final Environment environment;
     private final Standstill standstill;
     private final Duration timeout;
@@ -71,6 +75,7 @@ public final class Users {
         this.trustedUntilNanos = new AtomicLong(environment.nanoTime());
         this.owner = ScramVerifier.forPassword(ownerPassword);
         this.store = store;
+        views = new OwnObjectLog(store.bucket(), environment);
         this.mirror = mirror;
         answer = new Answer(environment.nanoTime(), Optional.empty());
         access = new NewestAccess(
@@ -83,6 +88,29 @@ public final class Users {
     /** What the source says of who may read what. */
     public NewestAccess access() {
         return access;
+    }
+
+    /** What users have created. It is read, and trusted, along with them. */
+    OwnObjectLog views() {
+        return views;
+    }
+
+    /** Whether the store has answered lately. */
+    boolean hearsStore() {
+        return everRead && !isOld(answer);
+    }
+
+    /** Looks for changes to the {@link #views} alone. False if the store has not answered in time. */
+    boolean refreshViews() {
+        return CompletableFuture.runAsync(views::refresh, environment.io())
+                .handle((_, failure) -> failure == null)
+                .completeOnTimeout(false, patience().toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    Optional<UUID> idOf(String name) {
+        refreshUnlessAway();
+        return requireTrusted().user(name).map(User::id);
     }
 
     /** Rises about once a second, and then results that are still open check their rights again. */
@@ -98,6 +126,7 @@ public final class Users {
         try {
             var now = new Answer(asked, mirror.latest(Database.LIVE).map(Snapshot::position));
             store.refresh();
+            views.refresh();
             if (mayHaveBulletin(now)) {
                 store.bulletins().refresh();
             }
@@ -142,11 +171,15 @@ public final class Users {
         });
     }
 
+    private Duration patience() {
+        return Comparators.max(LEAST_WAIT, SILENCE.minus(standstill.unanswered()));
+    }
+
     /** Looks for changes on behalf of a client. */
     void refreshUnlessAway() {
-        Duration wait = Comparators.max(LEAST_WAIT, SILENCE.minus(standstill.unanswered()));
+
         CompletableFuture.runAsync(this::refresh, environment.io())
-                .completeOnTimeout(null, wait.toNanos(), TimeUnit.NANOSECONDS)
+                .completeOnTimeout(null, patience().toNanos(), TimeUnit.NANOSECONDS)
                 .join();
     }
 
@@ -167,17 +200,18 @@ public final class Users {
         var id = trusted().user(name).orElseThrow(() -> removed(name)).id();
         return new Supplier<>() {
             private AccessList list = AccessList.EMPTY;
+            private OwnObjects created = OwnObjects.NONE;
             private Grants grants = Grants.NONE;
 
             @Override
-            @SuppressWarnings("ReferenceEquality") // The list is one object until it changes.
+            @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
             public Grants get() {
                 AccessList now = trusted();
-                if (now != list) {
-                    grants = now.user(name)
-                            .filter(user -> user.id().equals(id))
-                            .orElseThrow(() -> removed(name))
-                            .grants();
+                if (now != list || created != views.current()) {
+                    OwnObjects newest = views.current();
+                    grants = newest.addedTo(
+                            now.user(name).filter(user -> user.id().equals(id)).orElseThrow(() -> removed(name)));
+                    created = newest;
                     list = now;
                 }
                 return grants;

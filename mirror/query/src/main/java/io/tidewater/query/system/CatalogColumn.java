@@ -1,6 +1,7 @@
 package io.tidewater.query.system;
 
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.table.schema.CatalogFacts;
@@ -85,8 +86,12 @@ record CatalogColumn(
 
     /** By their numbers at the source. */
     static NavigableMap<Integer, CatalogColumn> of(SourceView view) {
-        return numbered(MirroredViews.columns(view).stream()
-                .map(column -> new CatalogColumn(column.name(), column.type(), column.modifier())));
+        return ofView(MirroredViews.columns(view));
+    }
+
+    static NavigableMap<Integer, CatalogColumn> ofView(List<ResultColumn> columns) {
+        return numbered(
+                columns.stream().map(column -> new CatalogColumn(column.name(), column.type(), column.modifier())));
     }
 
     /** The same, with the expressions of the generated columns that are stored here. A dump holds their values instead. */

@@ -8,6 +8,8 @@ import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.query.view.OwnSchema;
+import io.tidewater.query.view.StoredView;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.CatalogFacts;
@@ -87,6 +89,8 @@ public final class CatalogRows {
     private final List<TableSchema> tables;
     private final List<TableSchema> feeds;
     private final List<SourceView> views;
+    private final List<StoredView> ownViews;
+    private final List<OwnSchema> ownSchemas;
     private final Supplier<KeyNames> keyNames;
 
     private final boolean forDump;
@@ -113,6 +117,9 @@ public final class CatalogRows {
         views = namespace.views().all().stream()
                 .filter(view -> namespace.views().isGranted(view, rights))
                 .toList();
+        // A dump is a copy of the source.
+        ownViews = forDump ? List.of() : namespace.own().views(rights.grants());
+        ownSchemas = forDump ? List.of() : namespace.own().schemas(rights.grants());
         keyNames = Suppliers.memoize(() -> new KeyNames(
                 tables,
                 views,
@@ -245,11 +252,7 @@ public final class CatalogRows {
             case "tidewater_foreign_key_columns" -> foreignKeys.get().addColumns(out);
             case "pg_description" -> addComments(out);
             case "tidewater_view_queries" -> addViewQueries(out);
-            case "tidewater_view_ids" ->
-                views.forEach(view -> out.add()
-                        .with("id", view.id())
-                        .with("schema", view.heading().namespace())
-                        .with("name", view.heading().name()));
+            case "tidewater_view_ids" -> addViewIds(out);
             case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
             case "tidewater_visible" ->
                 entries.get().stream()
@@ -304,8 +307,22 @@ public final class CatalogRows {
         }
     }
 
+    private void addViewIds(SystemRows out) {
+        views.forEach(view -> out.add()
+                .with("id", view.id())
+                .with("schema", view.heading().namespace())
+                .with("name", view.heading().name()));
+        ownViews.forEach(view -> out.add()
+                .with("id", view.id())
+                .with("schema", view.name().schema())
+                .with("name", view.name().name()));
+    }
+
     /** Tools expect every view to have a definition, so a feed has a comment. */
     private void addViewQueries(SystemRows out) {
+        ownViews.forEach(view -> out.add()
+                .with("oid", Part.TABLE.oid(view.id()))
+                .with("query", " " + view.query().sql() + ";"));
         views.forEach(view -> out.add()
                 .with("oid", Part.TABLE.oid(view.id()))
                 .with("query", namespace.views().query(view).orElse(null)));
@@ -315,19 +332,23 @@ public final class CatalogRows {
     /** By oid, for the views that have any. */
     private Map<Long, List<String>> viewOptions() {
         Map<Long, List<String>> all = new HashMap<>();
-        for (SourceView view : views) {
-            List<String> options = new ArrayList<>();
-            if (view.heading().barrier()) {
-                options.add("security_barrier=true");
-            }
-            if (view.heading().invoker()) {
-                options.add("security_invoker=true");
-            }
-            if (!options.isEmpty()) {
-                all.put(Part.TABLE.oid(view.id()), options);
-            }
-        }
+        views.forEach(view ->
+                addOptions(view.id(), view.heading().barrier(), view.heading().invoker(), all));
+        ownViews.forEach(view -> addOptions(view.id(), view.query().barrier(), view.readsAsInvoker(), all));
         return all;
+    }
+
+    private static void addOptions(int viewId, boolean barrier, boolean invoker, Map<Long, List<String>> all) {
+        List<String> options = new ArrayList<>();
+        if (barrier) {
+            options.add("security_barrier=true");
+        }
+        if (invoker) {
+            options.add("security_invoker=true");
+        }
+        if (!options.isEmpty()) {
+            all.put(Part.TABLE.oid(viewId), options);
+        }
     }
 
     private void addDatabase(long oid, String name, SystemRows out) {
@@ -442,6 +463,8 @@ public final class CatalogRows {
         tables.forEach(table -> schemas.add(table.namespace()));
         feeds.forEach(table -> schemas.add(table.namespace()));
         views.forEach(view -> schemas.add(view.heading().namespace()));
+        ownSchemas.forEach(schema -> schemas.add(schema.name()));
+        ownViews.forEach(view -> schemas.add(view.name().schema()));
         schemas.addAll(types.get().schemas());
         schemas.addAll(collations.get().schemas());
         schemas.addAll(functions.get().schemas());
@@ -461,6 +484,10 @@ public final class CatalogRows {
     }
 
     private void addComments(SystemRows out) {
+        ownSchemas.forEach(schema ->
+                schema.comment().ifPresent(text -> addComment("pg_namespace", schemaOid(schema.name()), 0, text, out)));
+        ownViews.forEach(view -> view.comments()
+                .forEach((column, text) -> addComment("pg_class", Part.TABLE.oid(view.id()), column, text, out)));
         for (TableSchema table : tables) {
             SourceView.oidOf(table)
                     .ifPresent(oid -> addComments(
@@ -480,13 +507,17 @@ public final class CatalogRows {
     private void addComments(long sourceOid, int id, List<Integer> columnIds, SystemRows out) {
         for (Comment comment : Comment.of(namespace.database(), sourceOid)) {
             if (comment.columnId() == 0 || columnIds.contains(comment.columnId())) {
-                out.add()
-                        .with("objoid", Part.TABLE.oid(id))
-                        .with("classoid", CatalogIds.BY_NAME.get("pg_class"))
-                        .with("objsubid", comment.columnId())
-                        .with("description", comment.text());
+                addComment("pg_class", Part.TABLE.oid(id), comment.columnId(), comment.text(), out);
             }
         }
+    }
+
+    private static void addComment(String catalog, long oid, int column, String text, SystemRows out) {
+        out.add()
+                .with("objoid", oid)
+                .with("classoid", CatalogIds.BY_NAME.get(catalog))
+                .with("objsubid", column)
+                .with("description", text);
     }
 
     private List<TableSchema> keyed() {
@@ -529,6 +560,14 @@ public final class CatalogRows {
             SourceView.Heading heading = view.heading();
             entries.add(new Entry(
                     Part.TABLE.oid(view.id()), heading.namespace(), heading.name(), 'v', () -> CatalogColumn.of(view)));
+        }
+        for (StoredView view : ownViews) {
+            entries.add(new Entry(
+                    Part.TABLE.oid(view.id()),
+                    view.name().schema(),
+                    view.name().name(),
+                    'v',
+                    () -> CatalogColumn.ofView(namespace.own().columns(view))));
         }
         partitions.get().partitions().forEach(partition -> entries.add(entryOf(partition)));
         for (TableSchema table : feeds) {

@@ -22,6 +22,9 @@ import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.type.Field;
+import io.tidewater.query.view.OwnObjects;
+import io.tidewater.query.view.StoredView;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
@@ -62,6 +65,7 @@ public final class RelationNamespace {
     private final Attributes database;
     private final Supplier<TypeRows> typeRows;
     private final MirroredViews views;
+    private final OwnViews own;
     private final ColumnOrigins origins = new ColumnOrigins(this);
     private final MirroredFunctions functions;
     private final SourceNames sourceNames;
@@ -122,6 +126,25 @@ public final class RelationNamespace {
         }
 
         @Override
+        public Catalog within(Relation.OwnView view) {
+            StoredView stored = namespace.own.find(QualifiedName.of(view)).orElseThrow();
+            var ownPath = new SearchPath(stored.query().searchPath(), SearchPath.EMPTY.role());
+            if (view.invoker()) {
+                return new View(namespace, database, ownPath, rights, appliesPolicies, false, checksGrants);
+            }
+            Rights lent = rights.grants().unrestricted().contains(stored.id())
+                    ? new Rights(Grants.OWNER, rights.access(), Optional.empty())
+                    : rights.withoutGrants();
+            return new View(namespace, database, ownPath, lent, appliesPolicies, false, true);
+        }
+
+        @Override
+        public List<ResultColumn> columnsOf(Relation.OwnView view) {
+            return namespace.own.columns(
+                    namespace.own.find(QualifiedName.of(view)).orElseThrow());
+        }
+
+        @Override
         public Optional<RowSecurity> rowSecurity(Relation.Table table, Actor actor) {
             return guard().rowSecurity(table, actor);
         }
@@ -172,6 +195,7 @@ public final class RelationNamespace {
 
         @Override
         public Optional<Relation> relation(@Nullable String schema, String name) {
+            requireOneMeaning(schema, name);
             Optional<String> found = Optional.ofNullable(schema).or(() -> namespace.schemaOf(name, path));
             if (found.isEmpty() && path.isUnknown()) {
                 throw Convention.SEARCH_PATH.refusal(Convention.UNKNOWN);
@@ -186,6 +210,15 @@ public final class RelationNamespace {
                 found.map(List::of).orElseGet(path::schemas).forEach(it -> namespace.explainAbsence(it, name));
             }
             return relation;
+        }
+
+        private void requireOneMeaning(@Nullable String schema, String name) {
+            namespace.own.requireOneMeaning(
+                    name,
+                    schema != null
+                            ? List.of(schema)
+                            : Stream.concat(path.schemas().stream(), path.closed())
+                                    .toList());
         }
 
         private SourceView inForce(SourceView view) {
@@ -211,6 +244,7 @@ public final class RelationNamespace {
 
         @Override
         public Optional<Relation.Partition> partition(@Nullable String schema, String name, Actor actor) {
+            requireOneMeaning(schema, name);
             return Optional.ofNullable(schema)
                     .or(() -> namespace.schemaOf(name, path))
                     .flatMap(found -> namespace.partition(new QualifiedName(found, name)))
@@ -312,6 +346,11 @@ public final class RelationNamespace {
     }
 
     public RelationNamespace(List<TableSchema> tables, Attributes database) {
+        this(tables, database, OwnObjects.NONE);
+    }
+
+    public RelationNamespace(List<TableSchema> tables, Attributes database, OwnObjects created) {
+        own = new OwnViews(this, created);
         this.tables = tables;
         this.database = database;
         views = new MirroredViews(tables, database);
@@ -341,6 +380,10 @@ public final class RelationNamespace {
 
     public List<TableSchema> tables() {
         return tables;
+    }
+
+    public OwnViews own() {
+        return own;
     }
 
     public MirroredViews views() {
@@ -402,6 +445,13 @@ public final class RelationNamespace {
     /** Gives the error for rights that do not cover the table, feed or view of this name. */
     public Function<Rights, Optional<PgException>> rule(String schema, String name) {
         var qualified = new QualifiedName(schema, name);
+        StoredView created =
+                own.find(qualified).filter(_ -> !isAtSource(schema, name)).orElse(null);
+        if (created != null) {
+            return rights -> own.isGranted(created, rights.grants())
+                    ? Optional.empty()
+                    : Optional.of(Denials.denied("view " + name));
+        }
         Mirrored table = partition(qualified)
                 .map(part -> new Mirrored(part.table(), false))
                 .orElse(mirrored.get(qualified));
@@ -441,15 +491,22 @@ public final class RelationNamespace {
         return mirrored.containsKey(name) || views.find(name).isPresent();
     }
 
+    /** Whether the source is known to have such a relation, or the mirror such a feed. */
+    public boolean isAtSource(String schema, String name) {
+        var qualified = new QualifiedName(schema, name);
+        return isMirrored(qualified)
+                || partition(qualified).isPresent()
+                || sourceNames.hasRelation(schema, name)
+                || awaited.contains(schema, name);
+    }
+
     /** The first schema on the path that has a relation of this name. */
-    Optional<String> schemaOf(String name, SearchPath path) {
+    public Optional<String> schemaOf(String name, SearchPath path) {
         return Stream.concat(path.withImplicit().stream(), path.closed())
                 .filter(schema -> {
                     var qualified = new QualifiedName(schema, name);
-                    return isMirrored(qualified)
-                            || partition(qualified).isPresent()
-                            || sourceNames.hasRelation(schema, name)
-                            || awaited.contains(schema, name)
+                    return isAtSource(schema, name)
+                            || own.hasView(schema, name)
                             || (showsSystemSchema(schema, path) && system(qualified) != null);
                 })
                 .findFirst();
@@ -457,10 +514,20 @@ public final class RelationNamespace {
 
     /** Whether a schema on the path exists. */
     public boolean hasSchema(String name, SearchPath path) {
+        return own.hasSchema(name)
+                || (SystemSchema.SCHEMAS.contains(name) && showsSystemSchema(name, path))
+                || isSchemaAtSource(name);
+    }
+
+    /** Whether the name is kept for catalogs. */
+    public static boolean isReservedSchema(String name) {
+        return name.startsWith("pg_") || SystemSchema.SCHEMAS.contains(name);
+    }
+
+    public boolean isSchemaAtSource(String name) {
         return sourceNames.hasSchema(name)
                 || awaited.hasSchema(name)
                 || (name.equals("public") && sourceNames.unmirrored().isEmpty())
-                || (SystemSchema.SCHEMAS.contains(name) && showsSystemSchema(name, path))
                 || tables.stream().anyMatch(table -> table.namespace().equals(name))
                 || views.all().stream()
                         .anyMatch(view -> view.heading().namespace().equals(name));
@@ -476,7 +543,10 @@ public final class RelationNamespace {
         if (table != null) {
             return Optional.of(table.relation());
         }
-        Optional<Relation> view = views.find(name).map(inForce).map(views::relation);
+        Optional<Relation> view = views.find(name)
+                .map(inForce)
+                .<Relation>map(views::relation)
+                .or(() -> own.find(name).map(StoredView::relation));
         if (view.isPresent()) {
             return view;
         }

@@ -6,6 +6,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.Translator;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.query.view.StoredView;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
@@ -100,6 +101,16 @@ public final class StatusRows {
     }
 
     public static void views(RelationNamespace namespace, Rights rights, SystemRows out) {
+        for (StoredView view : namespace.own().views(rights.grants())) {
+            out.add()
+                    .with("schema", view.name().schema())
+                    .with("name", view.name().name())
+                    .with("id", view.id())
+                    .with(
+                            "problem",
+                            Work.briefly(() -> namespace.own().problem(view, rights))
+                                    .orElse(null));
+        }
         MirroredViews views = namespace.views();
         for (SourceView view : views.all()) {
             if (views.isGranted(view, rights)) {

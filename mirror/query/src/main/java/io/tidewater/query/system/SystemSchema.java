@@ -81,7 +81,8 @@ final class SystemSchema {
     List<Relation.Attribute> columns(Relation relation) {
         return switch (relation) {
             case Relation.Table table -> table.columns();
-            case Relation.SourceView view -> throw new IllegalArgumentException(view.name() + " is no system view");
+            case Relation.SourceView _, Relation.OwnView _ ->
+                throw new IllegalArgumentException(relation.name() + " is no system view");
             case Relation.View view -> viewColumns.computeIfAbsent(view, SystemSchema::describe);
         };
     }

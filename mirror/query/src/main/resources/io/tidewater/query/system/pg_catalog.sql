@@ -690,7 +690,7 @@ CREATE FUNCTION col_description(oid, int4) RETURNS text RETURN (
 CREATE FUNCTION obj_description(oid) RETURNS text RETURN col_description($1, 0);
 
 CREATE FUNCTION obj_description(oid, name) RETURNS text RETURN CASE
-  WHEN $2 = 'pg_class' THEN obj_description($1)
+  WHEN $2 IN ('pg_class', 'pg_namespace') THEN obj_description($1)
 END;
 
 CREATE FUNCTION pg_get_viewdef(regclass) RETURNS text RETURN (

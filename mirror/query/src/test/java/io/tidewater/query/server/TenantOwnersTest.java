@@ -120,6 +120,38 @@ class TenantOwnersTest {
     }
 
     @Test
+    void ownersComputeAPastPositionThatAnotherNodeHasShown() throws SQLException {
+        try (Connection session = asker.connect("live");
+                Connection first = owner.connect("live")) {
+            for (int tenant = 0; tenant < 8; tenant++) {
+                var shown = outcome(first, QUERIES.get(1), tenant);
+                rows(
+                        session,
+                        "SET tidewater.as_of = "
+                                + rows(first, "SHOW tidewater.position").getFirst());
+                history.advance();
+                history.advance();
+                assertThat(outcome(session, QUERIES.get(1), tenant)).isEqualTo(shown);
+            }
+        }
+        assertThat(asker.count("owner_answers")).isPositive();
+    }
+
+    @Test
+    void anOwnerThatKnowsAnotherDefinitionOfAViewDoesNotComputeIt() throws SQLException {
+        try (Connection session = asker.connect("live");
+                Connection other = owner.connect("live")) {
+            rows(other, "CREATE VIEW labelled AS SELECT tenant, 'old' AS label FROM orders");
+            rows(session, "BEGIN; CREATE OR REPLACE VIEW labelled AS SELECT tenant, 'new' AS label FROM orders");
+            Set<String> labels = new HashSet<>();
+            for (int tenant = 0; tenant < 8; tenant++) {
+                labels.addAll(rows(session, "SELECT label FROM labelled WHERE tenant = " + tenant));
+            }
+            assertThat(labels).containsExactly("new");
+        }
+    }
+
+    @Test
     void aTenantHasOneOwnerHoweverAQueryNamesIt() throws SQLException {
         Set<Optional<String>> owners = new HashSet<>();
         Set<Optional<String>> ownersOfUuids = new HashSet<>();

@@ -34,6 +34,11 @@ public final class AccessStore {
         bulletins = new AccessBulletins(store, environment);
     }
 
+    /** Where the users are, and so what they create. */
+    public ObjectStore bucket() {
+        return store;
+    }
+
     /** Those in the same store. */
     public AccessBulletins bulletins() {
         return bulletins;

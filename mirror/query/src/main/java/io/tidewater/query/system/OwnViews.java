@@ -1,0 +1,139 @@
+package io.tidewater.query.system;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import io.tidewater.base.Json;
+import io.tidewater.base.Work;
+import io.tidewater.dialect.Conventions;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.Translator;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.query.view.OwnObjects;
+import io.tidewater.query.view.OwnSchema;
+import io.tidewater.query.view.StoredView;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** The mirror's own schemas and views, beside one state of the source's. Any thread may call. */
+public final class OwnViews {
+    private final RelationNamespace namespace;
+    private final OwnObjects objects;
+    private final Map<QualifiedName, StoredView> byName;
+    private final Map<QualifiedName, List<ResultColumn>> columns = new ConcurrentHashMap<>();
+    private final Supplier<String> digest;
+
+    OwnViews(RelationNamespace namespace, OwnObjects objects) {
+        this.namespace = namespace;
+        this.objects = objects;
+        byName = Maps.uniqueIndex(objects.views(), OwnViews::nameOf);
+        digest = Suppliers.memoize(
+                () -> Hashing.sha256().hashBytes(Json.bytes(objects)).toString());
+    }
+
+    public boolean areOf(OwnObjects others) {
+        return objects.equals(others);
+    }
+
+    /** The same for equal objects, in any process. */
+    public String digest() {
+        return digest.get();
+    }
+
+    static QualifiedName nameOf(StoredView view) {
+        return new QualifiedName(view.name().schema(), view.name().name());
+    }
+
+    Optional<StoredView> find(QualifiedName name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
+    public boolean hasView(String schema, String name) {
+        return byName.containsKey(new QualifiedName(schema, name));
+    }
+
+    public boolean hasSchema(String name) {
+        return objects.schemas().stream().anyMatch(schema -> schema.name().equals(name));
+    }
+
+    /** The source has no say on such a view, so even a user who is as at the source needs a grant. */
+    boolean isGranted(StoredView view, Grants grants) {
+        return grants.tables().spans(view.name().schema())
+                || grants.tables().tableIds().contains(view.id())
+                || (!view.byOwner() && objects.isGiven(view.name().schema(), grants));
+    }
+
+    List<StoredView> views(Grants grants) {
+        return objects.views().stream().filter(view -> isGranted(view, grants)).toList();
+    }
+
+    List<OwnSchema> schemas(Grants grants) {
+        return objects.schemas().stream()
+                .filter(schema -> grants.tables().spans(schema.name()) || objects.isGiven(schema.name(), grants))
+                .toList();
+    }
+
+    /** With the types that they have now. Those of a view that cannot be read count as text. */
+    List<ResultColumn> columns(StoredView view) {
+        List<ResultColumn> known = columns.get(nameOf(view));
+        if (known == null) {
+            known = Work.briefly(() -> describe(view));
+            columns.put(nameOf(view), known);
+        }
+        return known;
+    }
+
+    private List<ResultColumn> describe(StoredView view) {
+        try {
+            return translate(view, Rights.OWNER).columns();
+        } catch (PgException e) {
+            if (!e.state().code().matches("(0A|22|42|54|55).*")) {
+                throw e;
+            }
+            return view.query().columns().stream()
+                    .map(name -> new ResultColumn(name, SqlType.TEXT, -1))
+                    .toList();
+        }
+    }
+
+    /** Why it cannot be read with these rights. */
+    Optional<String> problem(StoredView view, Rights rights) {
+        try {
+            var _ = translate(view, rights);
+            return Optional.empty();
+        } catch (PgException e) {
+            Work.check();
+            return Optional.ofNullable(e.getMessage());
+        }
+    }
+
+    private Translation translate(StoredView view, Rights rights) {
+        Conventions.Times times = view.query().literals().parsed();
+        return Translator.translate(new Translator.Request(
+                "TABLE " + nameOf(view).printed(),
+                List.of(),
+                new Conventions(times, times, Map.of(), false),
+                namespace.guardedCatalog("", SearchPath.EMPTY, rights, true)));
+    }
+
+    /** Throws if a name that is looked for in these schemas could mean both a view of the mirror's own and a relation of the source. */
+    void requireOneMeaning(String name, List<String> schemas) {
+        for (String own : schemas) {
+            if (hasView(own, name) && schemas.stream().anyMatch(schema -> namespace.isAtSource(schema, name))) {
+                throw new PgException(
+                                SqlState.AMBIGUOUS_ALIAS,
+                                "\"%s\" is ambiguous: it names both a relation of the source and the mirror's own view %s.%1$s"
+                                        .formatted(name, own))
+                        .withHint("Rename or drop the view. If their schemas differ, you can also name the schema.");
+            }
+        }
+    }
+}

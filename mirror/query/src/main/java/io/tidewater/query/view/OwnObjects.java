@@ -1,0 +1,35 @@
+package io.tidewater.query.view;
+
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Selection;
+import io.tidewater.table.access.User;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** All the schemas and views that users have created in the mirror. */
+public record OwnObjects(int nextId, List<OwnSchema> schemas, List<StoredView> views) {
+    /** Far above the ids of the source's tables and views, so that grants name all alike. */
+    public static final int FIRST_ID = 300_000_000;
+
+    public static final OwnObjects NONE = new OwnObjects(FIRST_ID, List.of(), List.of());
+
+    /** A schema that is given to a user counts as granted by its id. */
+    public Grants addedTo(User user) {
+        Set<Integer> given = schemas.stream()
+                .filter(schema -> schema.user().equals(Optional.of(user.id())))
+                .map(OwnSchema::id)
+                .collect(Collectors.toSet());
+        return given.isEmpty()
+                ? user.grants()
+                : user.grants().plus(new Grants(Selection.ofTables(given), Selection.NONE));
+    }
+
+    /** Whether the schema has been given to the holder of these grants. */
+    public boolean isGiven(String schema, Grants grants) {
+        return schemas.stream()
+                .anyMatch(own ->
+                        own.name().equals(schema) && grants.tables().tableIds().contains(own.id()));
+    }
+}
