@@ -114,6 +114,7 @@ final class TenantRunsBenchmark {
                     run.runCounts.getAverage(), run.runCounts.getMax());
         } finally {
             nodes.forEach(Node::close);
+            Environment.SYSTEM.sleep(Duration.ofSeconds(10)); // Uploads outlast their nodes.
             MoreFiles.deleteRecursively(folder);
         }
     }
