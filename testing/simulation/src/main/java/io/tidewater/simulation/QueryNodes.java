@@ -119,16 +119,16 @@ final class QueryNodes {
     }
 
     /**
-     * What the operator does if too many members can neither return nor be replaced: each, and each heir, is dead, and its node has
+     * What the operator does if three members, or all, can neither return nor be replaced: each, and each heir, is dead, and its node has
      * moved to another machine. No other fault may need it.
      */
     void forgetIfLost(Host operator, ObjectStore store) {
         var log = new MembershipLog(store, operator);
         Membership now = log.newest(Membership.NONE);
+        boolean allLost = now.settled().stream().allMatch(this::isLost) && now.heirs().stream().allMatch(this::isLost);
         if (!now.isVacant()
                 && !now.replaceable()
-                && !now.mayLose(now.voters().stream().filter(this::isLost).toList())
-                && now.heirs().stream().allMatch(this::isLost)) {
+                && (allLost || now.voters().stream().filter(this::isLost).count() >= 3)) {
             var _ = log.propose(now.vacated());
         }
     }
