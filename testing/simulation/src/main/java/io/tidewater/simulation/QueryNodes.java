@@ -125,7 +125,8 @@ final class QueryNodes {
     void forgetIfLost(Host operator, ObjectStore store) {
         var log = new MembershipLog(store, operator);
         Membership now = log.newest(Membership.NONE);
-        boolean allLost = now.settled().stream().allMatch(this::isLost) && now.heirs().stream().allMatch(this::isLost);
+        boolean allLost = now.settled().stream().allMatch(this::isLost)
+                && now.heirs().stream().allMatch(this::isLost);
         if (!now.isVacant()
                 && !now.replaceable()
                 && (allLost || now.voters().stream().filter(this::isLost).count() >= 3)) {

@@ -93,7 +93,7 @@ final class SickLeave {
         if (!serving || !symptoms.isEmpty() || tick < sickUntil) {
             lastUnfit = tick;
         }
-        recent.add(serving || tick < sickUntil ? Sets.difference(symptoms, Set.of(Symptom.SYNC)) : Set.of());
+        recent.add(serving || tick < sickUntil ? Sets.difference(symptoms, Symptom.OF_LOAD) : Set.of());
         long slow = recent.stream().filter(each -> !each.isEmpty()).count();
         if (slow >= TICKS_TO_FALL_SICK) {
             if (tick >= sickUntil) {

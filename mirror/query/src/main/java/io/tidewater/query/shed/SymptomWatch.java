@@ -1,5 +1,6 @@
 package io.tidewater.query.shed;
 
+import com.google.common.collect.Sets;
 import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.base.Environment;
 import io.tidewater.follow.MirrorFollower;
@@ -23,7 +24,9 @@ final class SymptomWatch {
     private static final Duration LATE_READ = Duration.ofMillis(150);
 
     /** A node that uses more of its cores is busy, and its clients would make any other as slow. */
-    private static final double BUSY = 0.75;
+    private static final double BUSY_NODE = 0.75;
+
+    private static final double BUSY_MACHINE = 0.9;
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
@@ -62,8 +65,16 @@ final class SymptomWatch {
         if (2 * (overslept - collecting().minus(collectedBefore).toNanos()) > now - begun) {
             seen.add(Symptom.PROCESSOR);
         }
-        boolean isBusy = (double) (system.getProcessCpuTime() - cpuBefore) > BUSY * cores * (double) (now - begun);
-        return isBusy ? Set.of() : seen;
+        double ownLoad = (double) (system.getProcessCpuTime() - cpuBefore) / cores / (double) (now - begun);
+        return underLoad(seen, ownLoad, system.getCpuLoad());
+    }
+
+    /** Each load is the share of the cores that was in use. */
+    static Set<Symptom> underLoad(Set<Symptom> seen, double ownLoad, double machineLoad) {
+        if (ownLoad > BUSY_NODE && !seen.isEmpty()) {
+            return Set.of(Symptom.BUSY);
+        }
+        return machineLoad > BUSY_MACHINE ? Sets.union(seen, Set.of(Symptom.BUSY)) : seen;
     }
 
     private void noteWaits(Set<Symptom> seen) {

@@ -92,6 +92,31 @@ class SickLeaveTest {
     }
 
     @Test
+    void anIdlePeerOnTheSameBusyMachineTakesNoClients() {
+        Node node = start(2);
+        node.slow = true;
+        node.symptom = Symptom.BEHIND;
+        nodes.forEach(each -> each.machineLoad = 1);
+        assertThat(onLeaveWithin(50)).isEmpty();
+
+        nodes.getLast().machineLoad = 0.7;
+
+        assertThat(onLeaveWithin(50)).containsOnly(node);
+    }
+
+    @Test
+    void aNodeThatIsSlowFromItsOwnLoadNeitherSendsClientsNorTakesAny() {
+        Node node = start(2);
+        node.slow = true;
+        node.ownLoad = 0.8;
+        assertThat(onLeaveWithin(50)).isEmpty();
+
+        nodes.getLast().slow = true;
+
+        assertThat(onLeaveWithin(50)).isEmpty();
+    }
+
+    @Test
     void aSlowStartIsNoSickness() {
         Node node = start(2);
         node.slow = true;
@@ -140,9 +165,7 @@ class SickLeaveTest {
         List<Node> onLeave = new ArrayList<>();
         for (int i = 0; i < ticks; i++) {
             for (Node node : nodes) {
-                if (!node.leave
-                        .tick(node.slow ? Set.of(node.symptom) : Set.of(), node.serving)
-                        .isEmpty()) {
+                if (!node.leave.tick(node.symptoms(), node.serving).isEmpty()) {
                     onLeave.add(node);
                 }
             }
@@ -161,10 +184,16 @@ class SickLeaveTest {
         boolean slow;
         boolean serving = true;
         boolean answers = true;
+        double ownLoad;
+        double machineLoad;
 
         Node(String name) {
             this.name = name;
             leave = new SickLeave(name, this);
+        }
+
+        Set<Symptom> symptoms() {
+            return SymptomWatch.underLoad(slow ? Set.of(symptom) : Set.of(), ownLoad, machineLoad);
         }
 
         @Override
