@@ -59,7 +59,8 @@ With slices turned off for the line items of the 100 largest tenants of 100M row
 
 ## Open
 
-- Nothing has run with tenants of the full size.
+- Nothing has run with tenants of the full size. By arithmetic, 14 GB of a 21 GB disk cache then hold 2.5 GB of links and directories, and the tenants from about rank 500 on. The others are streamed, and no node keeps second copies.
+- At a tenth, advancing idle slices made 41% of a node's garbage. Decoding new segments and writing chunks to disk had a fifth of that each.
 - A page of a run is fetched whole, so a streamed tenant pays for all columns. By-column parts for the largest would need about a third of the bytes.
 - A streamed child needs its parents' keys in memory. Beyond one for each 512 bytes of the memory cache, the child is scanned.
 - With random keys, a new parent's children may cost a request.

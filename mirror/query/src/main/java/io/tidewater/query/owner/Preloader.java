@@ -67,6 +67,12 @@ final class Preloader {
         } else if (left.isEmpty()) {
             return false;
         }
+        if (!left.isEmpty()
+                && left.getFirst().hash().rankOf(self, nodes) > 0
+                && !loads.of(column).hasRoomToSpare()) {
+            left = List.of();
+            return false;
+        }
         int count = Math.min(TENANTS_AT_ONCE, left.size());
         if (loads.load(left.subList(0, count))) {
             left = left.subList(count, left.size());

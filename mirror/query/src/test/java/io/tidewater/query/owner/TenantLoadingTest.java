@@ -35,6 +35,7 @@ class TenantLoadingTest {
     private final Preloader preloader = new Preloader("query-1", loads, clock);
     private Set<BuiltIndex> built = Set.of();
     private volatile int room = Integer.MAX_VALUE;
+    private boolean roomToSpare = true;
 
     @AfterEach
     void stop() {
@@ -77,6 +78,15 @@ class TenantLoadingTest {
     }
 
     @Test
+    void aNodeWithNoRoomToSpareLoadsHardlyAnyThatItIsSecondFor() {
+        roomToSpare = false;
+        preloadAmong(8);
+        assertThat(shareWhenLoaded.keySet())
+                .containsAll(ranked(8, 0))
+                .hasSizeLessThan(ranked(8, 0).size() + 256);
+    }
+
+    @Test
     void allAreLoadedAgainOnlyWhenAnotherIndexHasBeenBuilt() {
         preloadAmong(4);
         shareWhenLoaded.clear();
@@ -107,6 +117,11 @@ class TenantLoadingTest {
     }
 
     private final class ScriptedTenants implements Tenants {
+        @Override
+        public boolean hasRoomToSpare() {
+            return roomToSpare;
+        }
+
         @Override
         public List<Value> listed(Cancellation cancellation) {
             return ALL;

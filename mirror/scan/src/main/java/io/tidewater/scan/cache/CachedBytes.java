@@ -115,6 +115,11 @@ public final class CachedBytes implements FileBytes {
         piecesOf(from, from + length).forEach(this::readAhead);
     }
 
+    /** Starts fetching a large range, within the node's limit on such requests. */
+    public void readInBulk(int from, int length) {
+        piecesOf(from, from + length).forEach(piece -> start(piece, storage::readInBulk));
+    }
+
     /** Starts fetching a small range that a query is about to wait for. */
     public void readSoon(int from, int length) {
         piecesOf(from, from + length).forEach(piece -> start(piece, storage::readSoon));

@@ -120,6 +120,8 @@ public final class PageStream {
             bytes.readSoon(stretch.range.from(), stretch.range.length());
         } else if (passing) {
             return bytes.passing(List.of(stretch.range));
+        } else if (stretch.range.length() >= CachedBytes.BLOCK_BYTES) {
+            bytes.readInBulk(stretch.range.from(), stretch.range.length());
         } else {
             bytes.readAhead(stretch.range.from(), stretch.range.length());
         }

@@ -23,6 +23,7 @@ import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads all that a tenant's next pages are likely to read: the tables that have covering runs by a column of one name, and the children that are placed under those. */
@@ -38,6 +39,7 @@ final class TenantLoader implements Tenants {
     private static final int MOST_RUNS = 24;
 
     private static final int MOST_LISTED = 1 << 20;
+    private static final int SHARE_NOT_SPARED = 8;
     private static final int SHARE_LEFT_TO_QUERIES = 256;
 
     private final Slices slices;
@@ -85,6 +87,13 @@ final class TenantLoader implements Tenants {
         List<Member> members = hasRoom(storage.memory()) && hasRoom(storage.disk()) ? members(true) : List.of();
         load(tenant, members, cancellation);
         return !members.isEmpty();
+    }
+
+    @Override
+    public boolean hasRoomToSpare() {
+        Storage storage = named.table().caches().storage();
+        return Stream.of(storage.memory(), storage.disk())
+                .allMatch(cache -> cache.roomInShelter() > cache.shelterBytes() / SHARE_NOT_SPARED);
     }
 
     private static boolean hasRoom(BoundedCache cache) {

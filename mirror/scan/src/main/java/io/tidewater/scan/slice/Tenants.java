@@ -12,6 +12,11 @@ public interface Tenants {
         return false;
     }
 
+    /** Whether the node can take on tenants that it may never be asked for, without pushing out larger ones that it is. */
+    default boolean hasRoomToSpare() {
+        return true;
+    }
+
     default List<Value> held() {
         return List.of();
     }
