@@ -17,3 +17,7 @@ The answer is the leader's host. Two runs at `fd1793e7`, on 50M rows with 5 anal
 The followers used 1.5 to 3.7 cores, and the writers 2 to 3. No hiccup passed 30 ms and hardly a packet was sent twice. Log entries took up to 135 ms, and the collector's pauses up to 70, once the first seconds were over.
 So the leader needs 5.8 cores at the peak, cannot use the last 1.2, and falls behind as soon as its host takes half of one. Its profile is flat: statements 28%, storing rows 14%, sockets 12%, compressing the log 7%.
 Nothing was changed. A leader could hand over when its time is stolen, but a change of leader itself costs a minute of queue at the peak.
+
+**2. Does a tenth build its runs and serve the portal at the peak, and what do more query nodes add?** On 32 cores, 100M rows, the peak and 3,000 queries a second already took 23 cores, and the source fell behind.
+A tenth with its runs needs 200 to 300 GB of disk, and that machine has 80. The smallest cluster: three source machines, one for the writers, a driver of 4 cores, four each for apply and queries, and 18 small ones for the store.
+Four more query nodes join only for the last part of the question.
