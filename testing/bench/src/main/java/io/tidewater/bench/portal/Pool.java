@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
@@ -35,6 +36,7 @@ public final class Pool implements AutoCloseable {
 
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
     private final Set<Connection> all = ConcurrentHashMap.newKeySet();
+    private final Map<Thread, Thread> asking = new ConcurrentHashMap<>();
     private final Connector connector;
     private final boolean isSecured;
     private final Semaphore turns;
@@ -72,6 +74,7 @@ public final class Pool implements AutoCloseable {
     /** @param due by {@link System#nanoTime}. A request that finds no connection within the time-out from then is not sent. */
     public Exchange ask(Request request, long due, boolean keepRows) {
         turns.acquireUninterruptibly();
+        asking.put(Thread.currentThread(), Thread.currentThread());
         try {
             long start = System.nanoTime();
             Reply reply = start - due > timeout.toNanos()
@@ -79,6 +82,10 @@ public final class Pool implements AutoCloseable {
                     : onIdleConnection(request, keepRows);
             return new Exchange(reply, System.nanoTime() - start);
         } finally {
+            asking.remove(Thread.currentThread());
+            if (closed) {
+                var _ = Thread.interrupted();
+            }
             turns.release();
         }
     }
@@ -88,7 +95,7 @@ public final class Pool implements AutoCloseable {
     }
 
     private Reply onIdleConnection(Request request, boolean keepRows) {
-        Connection connection = idle.poll();
+        Connection connection = closed ? null : idle.poll();
         try {
             connection = connection == null ? connect() : connection;
             Reply rows = send(connection, request, keepRows);
@@ -138,7 +145,7 @@ public final class Pool implements AutoCloseable {
 
     private void recover(@Nullable Connection connection) {
         try {
-            if (connection != null) {
+            if (connection != null && !closed) {
                 Sql.run(connection, "ROLLBACK");
                 idle.push(connection);
             }
@@ -152,6 +159,13 @@ public final class Pool implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        all.forEach(Sql::abandon);
+        // Closing a TLS connection waits for its reader and its peer. Interrupting a virtual thread closes its socket
+        // at once.
+        asking.keySet()
+                .forEach(thread -> asking.computeIfPresent(thread, (_, running) -> {
+                    running.interrupt();
+                    return running;
+                }));
+        all.forEach(connection -> Thread.startVirtualThread(() -> Sql.abandon(connection)));
     }
 }
