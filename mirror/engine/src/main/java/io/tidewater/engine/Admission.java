@@ -166,11 +166,11 @@ final class Admission implements AutoCloseable {
     }
 
     int queued() {
-        return lookupGate.queueLength()
-                + largeGate.queueLength()
-                + quickGate.queueLength()
-                + heavyGate.queueLength()
-                + longGate.queueLength();
+        return queuedLight() + heavyGate.queueLength() + longGate.queueLength();
+    }
+
+    int queuedLight() {
+        return lookupGate.queueLength() + largeGate.queueLength() + quickGate.queueLength();
     }
 
     @Override

@@ -100,6 +100,11 @@ public final class QueryEngine implements AutoCloseable {
         return admission.queued();
     }
 
+    /** Those of them that are not heavy. Heavy ones wait for their few places even on an idle node. */
+    public int queuedLight() {
+        return admission.queuedLight();
+    }
+
     /** Starts the worker ahead of the first query that needs it. */
     public void startWorker() {
         workers.current();

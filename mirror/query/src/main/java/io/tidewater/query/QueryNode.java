@@ -95,7 +95,7 @@ public final class QueryNode implements Node {
                 backend);
         backend.activity().answerPeers(peerPort);
         CancelRelay.receive(peerPort, server);
-        backend.ownTenants().start(() -> mirror.report().serving());
+        backend.ownTenants().start(() -> mirror.report().serving(), () -> engine.queuedLight() > 0);
         warmUp = new WarmUp(
                 context,
                 backend,

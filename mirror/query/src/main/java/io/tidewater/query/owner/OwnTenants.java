@@ -53,12 +53,16 @@ public final class OwnTenants implements AutoCloseable {
         context.metrics().watch(Gauges.TENANTS_TO_LOAD, preloader::tenantsLeft);
     }
 
-    /** The node owns no tenant from now until it can answer. */
-    public void start(BooleanSupplier canAnswer) {
+    /**
+     * The node owns no tenant from now until it can answer.
+     *
+     * @param hasQueue whether tenants' queries wait for a place just now
+     */
+    public void start(BooleanSupplier canAnswer, BooleanSupplier hasQueue) {
         self.takeShare(0);
         Thread.ofPlatform().name("hold-own-tenants").daemon().start(() -> {
             while (!closed) {
-                if (!canAnswer.getAsBoolean() || !step()) {
+                if (!canAnswer.getAsBoolean() || !step(hasQueue.getAsBoolean())) {
                     environment.sleep(PAUSE);
                 }
             }
@@ -66,7 +70,7 @@ public final class OwnTenants implements AutoCloseable {
     }
 
     /** Returns whether there is more to do at once. */
-    private boolean step() {
+    private boolean step(boolean hasQueue) {
         try {
             if (self.standing().share() < Standing.WHOLE_SHARE) {
                 handovers.takeOver();
@@ -75,7 +79,8 @@ public final class OwnTenants implements AutoCloseable {
                     .filter(column -> preloader.step(
                             column,
                             self.withServing(peers),
-                            latest.get().map(BuiltIndex::allIn).orElse(Set.of())))
+                            latest.get().map(BuiltIndex::allIn).orElse(Set.of()),
+                            hasQueue))
                     .isPresent();
         } catch (RuntimeException e) {
             LOG.debug("Cannot load tenants ahead, so their queries will", e);

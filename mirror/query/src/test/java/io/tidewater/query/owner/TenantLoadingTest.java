@@ -20,6 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which tenants a node loads ahead of their queries, and when. */
 class TenantLoadingTest {
@@ -34,6 +36,7 @@ class TenantLoadingTest {
     private final TenantLoads loads = new TenantLoads(_ -> new ScriptedTenants(), new Metrics(clock));
     private final Preloader preloader = new Preloader("query-1", loads, clock);
     private Set<BuiltIndex> built = Set.of();
+    private boolean hasQueue;
     private volatile int room = Integer.MAX_VALUE;
     private boolean roomToSpare = true;
 
@@ -63,7 +66,52 @@ class TenantLoadingTest {
         preloadAmong(4);
         assertThat(shareWhenLoaded.keySet()).isEqualTo(ranked(4, 0));
         preloadAmong(3);
+        clock.sleep(Duration.ofSeconds(30));
+        preloadAmong(3);
         assertThat(shareWhenLoaded.keySet()).isEqualTo(ranked(3, 0));
+    }
+
+    @Test
+    void nodesThatKeepDroppingOutBrieflyCauseNoLoads() {
+        preloadAmong(4);
+        shareWhenLoaded.clear();
+        for (int nodes : List.of(3, 2, 4, 3, 3, 4, 1, 4)) {
+            preloadAmong(nodes);
+            clock.sleep(Duration.ofSeconds(20));
+        }
+        assertThat(preloader.step(COLUMN, names(4).reversed(), built, hasQueue)).isFalse();
+        assertThat(shareWhenLoaded).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 8})
+    void allButItsFirstOwnTenantsAreLoadedAtFiftyASecond(int nodes) {
+        long start = clock.nanoTime();
+        while (!shareWhenLoaded.keySet().containsAll(ranked(nodes, 0))) {
+            var _ = preloader.step(COLUMN, names(nodes), built, hasQueue);
+        }
+        assertThat(clock.nanoTime()).isEqualTo(start);
+        int atFullSpeed = shareWhenLoaded.size();
+
+        preloadAmong(nodes - 2);
+        clock.sleep(Duration.ofSeconds(30));
+        preloadAmong(nodes - 2);
+
+        int paced = shareWhenLoaded.size() - atFullSpeed;
+        assertThat(paced).isGreaterThan(1000);
+        assertThat(Duration.ofNanos(clock.nanoTime() - start)).isEqualTo(Duration.ofMillis(30_000 + 20L * paced));
+    }
+
+    @Test
+    void loadingWaitsWhileQueriesDoAndThenGoesOn() {
+        assertThat(preloader.step(COLUMN, names(4), built, hasQueue)).isTrue();
+        int loaded = shareWhenLoaded.size();
+        hasQueue = true;
+        preloadAmong(4);
+        assertThat(shareWhenLoaded).hasSize(loaded);
+        hasQueue = false;
+        preloadAmong(4);
+        assertThat(shareWhenLoaded.keySet()).isEqualTo(ranked(4, 0));
     }
 
     @Test
@@ -98,7 +146,7 @@ class TenantLoadingTest {
     }
 
     private void preloadAmong(int nodes) {
-        while (preloader.step(COLUMN, names(nodes), built)) {
+        while (preloader.step(COLUMN, names(nodes), built, hasQueue)) {
             assertThat(preloader.tenantsLeft()).isPositive();
         }
     }
@@ -125,6 +173,11 @@ class TenantLoadingTest {
         @Override
         public List<Value> listed(Cancellation cancellation) {
             return ALL;
+        }
+
+        @Override
+        public boolean holds(Value tenant) {
+            return shareWhenLoaded.containsKey(tenant);
         }
 
         @Override

@@ -368,7 +368,7 @@ class TenantOwnersTest {
             var listed = new CompletableFuture<Void>();
             owner.beforeAnswer = _ -> listed.join();
             Node added = nodes.start("always");
-            added.backend.ownTenants().start(() -> true);
+            added.backend.ownTenants().start(() -> true, () -> false);
             assertThat(added.standing().share()).isZero();
             listed.complete(null);
             Eventually.until("it has its whole share", () -> added.standing().equals(Standing.WHOLE));
