@@ -64,3 +64,15 @@ With slices turned off for the line items of the 100 largest tenants of 100M row
 - A page of a run is fetched whole, so a streamed tenant pays for all columns. By-column parts for the largest would need about a third of the bytes.
 - A streamed child needs its parents' keys in memory. Beyond one for each 512 bytes of the memory cache, the child is scanned.
 - With random keys, a new parent's children may cost a request.
+
+## An independent try
+
+A tester (a model) generated ten histories of a parent, a child, a grandchild and a one-to-one table: 1,000 rounds in all, with up to 1.2 million rows, 24 MB of memory cache and a version each second. Seven were on PostgreSQL 18, and three short ones on 15.
+
+Parents moved and came back, were deleted and made again, swapped keys, or came after their children. Children changed parents, and the one-to-one table's tenant was wrong or null.
+Columns were added with defaults, dropped, retyped and swapped by name, tenant and join columns too. Tables were truncated and replaced, and partitions detached and attached.
+
+Of about 29,000 inner, outer and anti joins and totals in `live`, `applied`, old transactions and `tidewater.as_of`, no answer differed from the source's. Some at an old position got `55000`, because a table was being copied there.
+`EXPLAIN` showed slices from runs, slices without runs, and large tenants streamed from their runs. The nodes loaded 53,000 slices, had about 10 MB of them on disk each, and loaded 660 tenants ahead.
+
+No metric shows that a child was found by its label alone, so that is inferred from the code. Builds on several apply nodes were not tried.

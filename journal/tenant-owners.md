@@ -86,3 +86,26 @@ An earlier run at a load of 225 had 380 ms with no fault while it was still load
 - A tenant that is cold at its owner looks late, and its hedge finds the second owner cold too. With 100,000 tenants on 8M rows, 2% of the passed queries were hedged.
 - A search by a unique indexed column is passed on like a tenant's, and gains nothing.
 - Cancel requests, the activity views and the warm-up keep a connection for each exchange. They are rare, and a node of 0.4.0 understands the first and the last.
+
+## An independent try
+
+A tester (a model) used two query nodes, mostly over PostgreSQL 18 and briefly over 15.
+
+| what | result |
+|---|---|
+| 11,000 generated statements, each sent to both nodes and the source: 15 settings, roles, JSON claims, text and binary parameters, temporary tables, `applied`, and changing policies, grants, views and columns. Tenants were integers, UUIDs and text. | The two nodes never differed, in rows or in errors. |
+| 34,000 reads beside commits and DDL, some from shapes | One answer for each position, and none went backward. |
+| Time-outs, a role's time-out, cancelling, a revoked grant, a removed user | The same on both nodes. |
+
+Both nodes differed from the source in four rare forms:
+
+- `current_setting` of a missing or malformed value fails even where no row needs it, as in a `CASE`.
+- It sees a `set_config` of the same statement in plans where PostgreSQL's does not.
+- `current_schemas` omits a `pg_temp` that the search path names.
+- A missing privilege is reported before a malformed parameter.
+
+**Loading ahead fed overloads.** At 2 billion rows, each flap of the serving nodes began a pass with the absent node's tenants, and six nodes never recovered from loading new second copies at 140 to 230 MB/s.
+Now an absent node counts for 30 s more. Waiting for the whole set to last would have let one flapping node hide another's end. Loading pauses while light queries wait; heavy ones are ignored, since they queue on an idle node too.
+All but the first pass over a node's own tenants goes at 50 tenants a second, an eighth of the measured 400. These rules have tests, but the tester did not measure them at size.
+
+`TenantOwnersIT` rightly turns shapes off. A run's size is judged partly by its time, so on a busy machine the asking node may keep all runs for its own shape. No test yet makes an owner answer `POSITION_PASSED`.
