@@ -21,3 +21,45 @@ Nothing was changed. A leader could hand over when its time is stolen, but a cha
 **2. Does a tenth build its runs and serve the portal at the peak, and what do more query nodes add?** On 32 cores, 100M rows, the peak and 3,000 queries a second already took 23 cores, and the source fell behind.
 A tenth with its runs needs 200 to 300 GB of disk, and that machine has 80. The smallest cluster: three source machines, one for the writers, a driver of 4 cores, four each for apply and queries, and 18 small ones for the store.
 Four more query nodes join only for the last part of the question.
+
+[The runs](#a-tenth) answered that, and ended in two collapses: beside analysts, and after two nodes were killed.
+
+**3. Do the fixes for those collapses hold, and are the answers right at a tenth?** Both came from full links, disks and heaps of 19 GB, which small nodes on one machine did not reproduce, and no run had reached its checks.
+It takes the same cluster, with eight query nodes.
+
+## A tenth
+
+`kestrel:2B:7` is 1.96 billion rows in 31 GB. All machines were virtual Zen 5 with 24 GB of disk, and their hosts took up to 1.3 of a query node's 8 cores. Traffic goes through tunnels that use those cores, and a round trip takes 2 ms.
+Retention was one minute. Each row is one run. Those marked † used the benchmark's clients alone, on the data that the run before had left, so they checked that no position went back, and no answer.
+
+| commit | query nodes | offered | result |
+|---|---|---|---|
+| `84c71775` | 4 | training | **Collapsed.** Nothing was built in 130 s. Tenants' scans, some of them spread, flooded the store, whose five voters of 2 cores went through 20 elections. |
+| `dfd384a7`, three voters of 6 cores | 4 | training | Shipments had runs after 32 s, invoices after 60 and line items after 170. Those were merged by 325 s, and tenants loaded by 370. Nearly all queries failed for 50 s, and those of line items until 170. |
+| the same | 4 | the peak, rising to 5,000 | A p99 of 55 ms up to 3,000. Then it **collapsed** under 2.4 GB/s of garbage, with Shenandoah at 41% of the processor and pauses of up to 1.2 s. Apply took 4 cores in all. |
+| `ae05d8ea` †, one collector on each | 4 | the peak, 5,000 | p50 13 ms, and a p99 of 118 to 338 in each 10 s. |
+| the same † | 4 | and 2.5 analyses | 87% of the analyses timed out, and the tenants **collapsed** within 45 s. |
+| the same †, ZGC | 8 | the peak, 10,000 | For 65 s: p50 10 ms, **p99 47**, none failed, 3.3 cores a node. The 100 largest had a p90 of 0.7 s. |
+| the same † | 8 | and faults | See below. |
+
+| fault, at 10,000 queries a second | worst p99 of 10 s for other nodes' clients | for its own |
+|---|---|---|
+| A query node paused for 12 s | 107 ms | 10 s. The benchmark's client could not close its TLS connections, and now can. |
+| One that lost 5% of its packets | 84 ms | 394 ms |
+| A store node paused | 51 ms | |
+| A query node's disk at 20 operations a second | 119 ms at one driver. The other saw 2.7 s on all nodes, while the source changed its leader and the writers on its machine logged in again. | |
+| Two query nodes killed, 3 s apart | 207 ms, and 20 s later a **collapse** that lasted: the rest loaded new second copies at up to 230 MB/s. | 2.7 s |
+
+### The collector
+
+Four nodes shared 5,000 queries a second, each with another collector, for 45 s and then for 40 s beside analysts. Their machines and tenants differ, so a tenth is noise. Heaps were 19 GB, of which 8 to 10 were live.
+
+| | the node's cores | the collector's | pauses | beside analysts |
+|---|---|---|---|---|
+| Shenandoah, four threads | 4.3 | 0.85 | p90 6 ms | Four collections that stopped everything, for up to 424 ms |
+| Generational Shenandoah | 4.6 | 0.82 | p90 11 ms | Three, for up to 216 ms |
+| ZGC | 3.0 | 0.31 | p90 4 ms | 317 stalled allocations |
+| **G1** | 3.0 | 0.36 | 25 ms each second, 40 at most | Three a second, 95 ms at most |
+
+ZGC has the best tail until garbage comes fast, and every node stalled in the collapse after two kills. Its nodes took 37 to 82 s to start, and its heap is shared memory, which `MemoryGuard` would have to count apart.
+G1 only gets slower. One or two nodes keep Shenandoah, since the five panels' p99 of 10 ms allows no pause of 25.
