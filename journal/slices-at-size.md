@@ -76,3 +76,5 @@ Of about 29,000 inner, outer and anti joins and totals in `live`, `applied`, old
 `EXPLAIN` showed slices from runs, slices without runs, and large tenants streamed from their runs. The nodes loaded 53,000 slices, had about 10 MB of them on disk each, and loaded 660 tenants ahead.
 
 No metric shows that a child was found by its label alone, so that is inferred from the code. Builds on several apply nodes were not tried.
+
+In one more history, both nodes' `cache` folders were deleted while slices lay there. All 1,100 answers were right, but the nodes did not create the folders again.
