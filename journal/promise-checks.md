@@ -1,6 +1,6 @@
 # Checks of the promises
 
-[The promises](promises.md) were checked by a model that wrote none of the product's code: by recorded runs under faults, and by a review of `6fef4705`, the work that followed 0.3.0. [The newest check](#the-check-of-row-security-feeds-and-held-tables-from-00b923ca) comes last.
+[The promises](promises.md) were checked by a model that wrote none of the product's code: by recorded runs under faults, and by a review of `6fef4705`, the work that followed 0.3.0. [The newest check](#the-check-of-many-query-and-apply-nodes-from-a7ad9397) comes last.
 This page has every run, the failed ones too. [The checks of earlier releases](final-check.md) are apart.
 
 ## How
@@ -476,3 +476,38 @@ All eight recorders ran side by side at `d6dcdfb3`, on seeds 1755300 to 1755304.
 Each bound lay between the drop of a table and the creation of another of its name (18,143 and 18,340; 7,208 and 14,650). The check was left as it is, and the refusal is a known issue.
 
 At `272cbe52`, after the last fixes, all eight held on seeds 1838590 to 1838594. That refusal is not mended; these seeds did not meet it.
+
+## The check of many query and apply nodes, from `a7ad9397`
+
+A tester (a model) that wrote none of the code made these runs, on 32 shared cores at a load of 150 to 500. No commit was lost, no answer was wrong, no position went back, and no tenant saw another's row.
+
+`slices` and `tenants` ran with five or six query nodes, two or three apply nodes, `query.divide_tenants = always` and `query.spread_rows = 0`. `slices` had 16 to 32 MB of memory cache, and gained invoices whose tenant can differ from their order's.
+New faults kill, pause or split off two nodes at once. A run fails unless the metrics show that owners answered and queries were spread. For `slices` they must also show hedges, and slices on disk.
+
+| commit | checker | seed | faults | commits | answers | by owners, hedged, spread | result |
+|---|---|---|---|---|---|---|---|
+| `a7ad9397` | `slices` on 18 | 2037006 | 10 | | | | Void: out of time. About one read in nine passed its 8 s. |
+| `a7ad9397` | `tenants` on 15 | 2037007 | 6 | 4,037 | 9,562 | 6,587, 291, 0 | **Failed** on 3 answers under a new grant and an older function. Grants overtake capture's backlog and functions do not, as the manual says. The same record held with that rule. |
+| `a7ad9397` | `slices`, built-in | 2038005 | 8 | 2,274 | 10,372 | 5,260, 239, 0 | Out of time while checking. The record then held, but nothing was spread. |
+| `a7ad9397` | `slices` on 18 | 2044006 | 12 | 3,405 | 3,377 | 2,136, 313, 0 | All answers were right, but it **failed** since nothing was spread. Some reads now ask for DuckDB. |
+| `a7ad9397` | `tenants` on 18 | 2044017 | 8 | 3,550 | 5,071 | 3,471, 410, 566 | Held. |
+| `a7ad9397` | `slices`, built-in | 2048005 | 6 | 1,879 | 2,824 | 1,198, 228, 569 | Held. |
+| `a7ad9397` | `builds`: three apply nodes of 160 MB index 4.7M rows, with lines before their orders | 2041 | 10 | 451 | 1,800, afterwards | 895 by owners | Held. The runs covered all rows, and each node had run jobs. |
+| `a7ad9397` | `bench failure`, the portal on five query nodes | 6697053847618 | 3 | 300 a second | 651 checked | | Held, and no query failed after training. |
+| `8e53e5f2` with the fix to shedding | `slices` on 15 | 2053016 | 7 | 2,595 | 2,491 | 1,761, 200, 407 | Held. |
+| The same | `built-in`, five query nodes | 2053010 | 7 | 21,492 | 42,613 | | **Failed** D15 on 3 feed reads, by the known needless `72000`. All else held. |
+| `ce521ca8` | `tenants` on 15 | 2057007 | 7 | 4,132 | 4,469 | 3,045, 468, 501 | Held. |
+| `ce521ca8` | `postgres` on 18 | 2058001 | 4 | 5,514 | 1,839, and 27 feeds | | Held. |
+
+- **Two query nodes killed together:** another answered 0.16 and 0.40 s later, in the two runs that measured it.
+- **A voter with an old disk:** two voters deleted and replaced objects while the third was cut off. Then the leader was paused, and the second restarted on a copy from before. In three turns no read got the old object. With sound voters, a read beside a paused leader took 80 ms.
+- **Shedding without a fault, mended.** A node that had no fault shed its clients for being behind, while a store node was cut off. Two symptoms show only on a node that has reads, and one that was slow from its own load counted as well.
+  Now neither such a node nor one whose machine is nine tenths busy covers for another. A run of 45 s without faults did not provoke it, so only `SickLeaveTest` shows the change. No node shed in the later runs of `slices`, `tenants` and `built-in`.
+- **`AgreementIT` failed twice at a load of 250:** a login just after `tidewater start` was refused, since the node was warming up. That command waits 20 s at most. Counting those from the first answer of the node did not help.
+- **The simulation's operator** asked the membership itself whether it was needed. It now goes by the manual's rule.
+
+| how far | promises |
+|---|---|
+| Held | B1 to B6, with owners, hedges, spread queries, slices on disk and preloading |
+| In part | B8: 250,000 rows. B10: answers. Failures: recovery, not the targets for time. Draining: answers, not that transactions finish. Builds: nothing showed whether a merge was divided by ranges. |
+| Not checked | B7, B9, B11, B12, slow disks, lossy links, three members that die together, upgrades, the companion and `as_of` |
