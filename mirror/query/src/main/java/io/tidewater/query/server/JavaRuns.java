@@ -16,6 +16,7 @@ import io.tidewater.query.server.RunSizes.Size;
 import io.tidewater.scan.Scan;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries in Java, on their sessions' threads, and notes how large they prove. */
@@ -58,9 +59,12 @@ final class JavaRuns {
 
     /** By the estimates of its scans, which it plans. */
     static Size expectedSize(BoundQuery query) {
-        return QueryEngine.gainsFromFreeThreads(query.scans(), query.running())
-                ? Size.LARGE
-                : sizeOf(expectedRows(query), maxRows(query));
+        return gainsFromThreads(query) ? Size.LARGE : sizeOf(expectedRows(query), maxRows(query));
+    }
+
+    /** Whether DuckDB would end it sooner, since the node is idle. */
+    static boolean gainsFromThreads(BoundQuery query) {
+        return QueryEngine.gainsFromFreeThreads(query.scans(), query.running());
     }
 
     private static Size sizeOf(long rows, long maxRows) {
@@ -75,9 +79,13 @@ final class JavaRuns {
         return rows;
     }
 
-    /** Null if it looks larger than {@code most}, or proves too large. Its scans then stay planned for the next route. */
+    /**
+     * Null if it looks larger than {@code most}, or proves too large. Its scans then stay planned for the next route.
+     *
+     * @param standsBack whether to leave a query that looks small enough to DuckDB all the same
+     */
     @Nullable
-    HeldRows run(CompiledQuery compiled, BoundQuery query, Size most) {
+    HeldRows run(CompiledQuery compiled, BoundQuery query, Size most, Predicate<BoundQuery> standsBack) {
         RunningQuery running = query.running();
         Size[] found = {Size.LARGE};
         long[] start = new long[1];
@@ -86,7 +94,7 @@ final class JavaRuns {
             long maxRows = maxRows(query);
             long expectedRows = expectedRows(query);
             Size expected = sizeOf(expectedRows, maxRows);
-            if (expected.compareTo(most) > 0 || QueryEngine.gainsFromFreeThreads(query.scans(), running)) {
+            if (expected.compareTo(most) > 0 || standsBack.test(query)) {
                 found[0] = expected;
                 return null;
             }

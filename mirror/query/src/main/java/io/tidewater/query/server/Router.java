@@ -13,10 +13,13 @@ import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.Statement;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * The first line that fits is taken. A query is handed over only to a later line, and before any of its rows has left.
  */
 final class Router {
+    private static final String DATA_EXCEPTIONS = "22";
+
     /** What EXPLAIN says. */
     record Description(String route, String maintained) {}
 
@@ -97,30 +102,55 @@ final class Router {
     private Answer answer(BoundQuery query, Route route) {
         return switch (route) {
             case Route.Small(var compiled) -> {
-                HeldRows rows = java.run(compiled, query, Size.SMALL);
+                HeldRows rows = java.run(compiled, query, Size.SMALL, JavaRuns::gainsFromThreads);
                 yield rows != null ? engine.open(rows, query.running()) : answer(query, routeOfManyRows(query));
             }
             case Route.Maintained(var form) -> maintained.answer(form, query, () -> answer(query, routeOfScan(query)));
-            case Route.Middling(var compiled) -> byScans(query, compiled, true);
-            case Route.DuckDb _ -> byScans(query, null, true);
+            case Route.Middling(var compiled) -> inEither(query, compiled, true);
+            case Route.DuckDb _ -> byScans(query, () -> null, true);
         };
     }
 
     /** For EXPLAIN ANALYZE, which counts what the scans do, whatever the query's route. */
     Answer answerByScans(BoundQuery query) {
         BoundQuery settled = FeedBounds.settle(query, this::answerByScans);
-        return byScans(settled, JavaRuns.compiled(settled).orElse(null), false);
+        return JavaRuns.compiled(settled)
+                .map(compiled -> inEither(settled, compiled, false))
+                .orElseGet(() -> byScans(settled, () -> null, false));
+    }
+
+    /** Java answers some queries that fail in DuckDB. If it stood back only for DuckDB's threads, it has its turn after such a failure. */
+    private Answer inEither(BoundQuery query, CompiledQuery compiled, boolean mayAvoidScans) {
+        var stoodBack = new AtomicBoolean();
+        Predicate<BoundQuery> standsBack = planned -> {
+            stoodBack.set(JavaRuns.gainsFromThreads(planned));
+            return stoodBack.get();
+        };
+        try {
+            return byScans(query, () -> java.run(compiled, query, Size.MIDDLING, standsBack), mayAvoidScans);
+        } catch (PgException e) {
+            HeldRows rows = stoodBack.get() && dependsOnExecutor(e) ? java.run(compiled, query, Size.MIDDLING, _ -> false) : null;
+            if (rows == null) {
+                throw e;
+            }
+            return engine.open(rows, query.running());
+        }
+    }
+
+    /** A refusal, or an error in a value that another order of the conditions never computes. */
+    private static boolean dependsOnExecutor(PgException failure) {
+        return failure.state() == SqlState.FEATURE_NOT_SUPPORTED || failure.code().startsWith(DATA_EXCEPTIONS);
     }
 
     /**
      * DuckDB reads a longer prefix of a recursion for as long as the last was too short: see {@link QueryPlan#again}.
      *
-     * @param compiled what Java is to try first, if anything
+     * @param first what Java tries first
      * @param mayAvoidScans whether an earlier answer or other nodes may spare this node the scans
      */
-    private Answer byScans(BoundQuery query, @Nullable CompiledQuery compiled, boolean mayAvoidScans) {
+    private Answer byScans(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean mayAvoidScans) {
         Job job = query.job(mayAvoidScans);
-        Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, compiled, mayAvoidScans);
+        Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, first, mayAvoidScans);
         Spreading spreading = mayAvoidScans ? new SpreadRun(spread, query) : Spreading.NONE;
         for (int failed = 1; ; failed++) {
             try {
@@ -134,8 +164,8 @@ final class Router {
         }
     }
 
-    private @Nullable HeldRows beforeDuckDb(BoundQuery query, @Nullable CompiledQuery compiled, boolean maySpread) {
-        HeldRows rows = compiled == null ? null : java.run(compiled, query, Size.MIDDLING);
+    private @Nullable HeldRows beforeDuckDb(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean maySpread) {
+        HeldRows rows = first.get();
         if (rows == null && maySpread) {
             rows = totals.answer(query).orElse(null);
         }
