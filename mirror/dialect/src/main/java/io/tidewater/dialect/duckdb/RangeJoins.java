@@ -119,23 +119,24 @@ final class RangeJoins extends PlanMapper {
         if (join.type() == Source.JoinType.FULL) {
             return new Plan.Join(join.type(), left, right, join.on());
         }
-        return joined(join, tests, left, right, join.keepsRight())
-                .or(() -> joined(join, tests, right, left, join.keepsLeft()))
+        return joined(join, tests, above, left, right, join.keepsRight())
+                .or(() -> joined(join, tests, above, right, left, join.keepsLeft()))
                 .orElseGet(() -> new Plan.Join(join.type(), left, right, join.on()));
     }
 
     private static Optional<Plan> joined(
-            Plan.Join join, List<Expr> tests, Plan points, Plan ranges, boolean keepsRanges) {
+            Plan.Join join, List<Expr> tests, List<Expr> above, Plan points, Plan ranges, boolean keepsRanges) {
         return between(tests, points, ranges)
                 .map(found -> keepsRanges
-                        ? keepingRanges(join.on(), points, ranges, found)
+                        ? keepingRanges(join.on(), above, points, ranges, found)
                         : byCells(join, points, ranges, found, tests));
     }
 
     /** A range may find points in only some of its cells, so the ranges are numbered and then joined to their own pairs. */
-    private static Plan keepingRanges(List<Expr> on, Plan points, Plan ranges, Between between) {
+    private static Plan keepingRanges(List<Expr> on, List<Expr> above, Plan points, Plan ranges, Between between) {
         Projection number = Projection.of(Aggregate.numbering(AggregateFunction.ROW_NUMBER, List.of()));
-        var numbered = new CommonTable(adding(ranges, List.of(), number));
+        // DuckDB moves no condition below the numbering, and one may rule out a range whose bounds fail.
+        var numbered = new CommonTable(adding(ranges, ownTests(ranges, above), number));
         Plan pairs = byCells(
                 new Plan.Join(Source.JoinType.INNER, points, ranges, on), points, inOwnSlots(numbered), between, on);
         Projection ofPair = Projection.of(number.slot());
@@ -181,13 +182,17 @@ final class RangeJoins extends PlanMapper {
         return value.isRepeatable() && !value.slots().isEmpty() && side.slots().containsAll(value.slots());
     }
 
+    private static List<Expr> ownTests(Plan side, List<Expr> tests) {
+        return tests.stream().filter(test -> readsOnly(test, side)).toList();
+    }
+
     private static Plan.Join byCells(Plan.Join join, Plan points, Plan ranges, Between between, List<Expr> tests) {
         Projection low = Projection.of(real(JUST_BELOW, place(between.low)));
         Projection high = Projection.of(real(JUST_ABOVE, place(between.high)));
         Projection holdsAny = Projection.of(Comparison.AT_MOST.apply(between.low, between.high));
         Plan placed = adding(
                         ranges,
-                        tests.stream().filter(test -> readsOnly(test, ranges)).toList(),
+                        ownTests(ranges, tests),
                         low,
                         high,
                         holdsAny)

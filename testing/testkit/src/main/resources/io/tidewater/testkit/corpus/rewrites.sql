@@ -144,3 +144,5 @@ SELECT x.id, y.id FROM ones y LEFT JOIN ones x ON x.b BETWEEN y.a AND y.b AND x.
 SELECT y.a, count(x.id), count(*) FROM ones x RIGHT JOIN (SELECT a, b FROM ones UNION ALL SELECT a, b FROM ones) y ON x.id > y.a AND x.id <= y.b * 3 GROUP BY 1
 SELECT r, count(p) FROM generate_series(-500, 500, 7) r LEFT JOIN generate_series(-400, 400, 3) p ON p BETWEEN r AND r + r % 20 GROUP BY r
 SELECT id FROM twos WHERE id IN (SELECT x.id FROM ones y LEFT JOIN ones x ON x.b BETWEEN y.a AND y.b)
+SELECT r, count(p) FROM generate_series(-20, 20) r LEFT JOIN generate_series(-90, 90) p ON p BETWEEN r AND r + 100 / r WHERE abs(r) > 0 GROUP BY r
+SELECT code, count(p) FROM generate_series(1, 30) p RIGHT JOIN unnest(ARRAY['5', 'none', '29', '70']) code ON p BETWEEN code::int AND code::int + 3 WHERE code ~ '^\d+$' GROUP BY code
