@@ -4,6 +4,8 @@ import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.collation.Collation;
@@ -65,6 +67,9 @@ public final class Excerpt {
     private final Map<List<String>, Catalog> catalogs = new HashMap<>();
     private final Set<String> words = new HashSet<>();
 
+    /** For each type that a word may name, the one that the source finds by that word. */
+    private final Multimap<ObjectName, ObjectName> firstOnPath = HashMultimap.create();
+
     /**
      * @param brought the types, operators and casts of the companion's extensions
      * @param collationVersion of the companion's default collation
@@ -90,6 +95,7 @@ public final class Excerpt {
             }
         }
         hideTypes();
+        firstOnPath.forEach(this::checkNamesake);
         relations.check(texts);
         functions.check(relations.haveDomains());
         checkRoutines();
@@ -166,7 +172,10 @@ public final class Excerpt {
             words.add(word);
             Optional<String> qualifier = text.qualifier(index);
             for (String schema : qualifier.map(List::of).orElse(path)) {
-                need(ObjectName.type(schema, word), found);
+                ObjectName type = ObjectName.type(schema, word);
+                if (need(type, found) && qualifier.isEmpty() && types.has(type)) {
+                    under.schemaOfType(word).ifPresent(first -> firstOnPath.put(type, ObjectName.type(first, word)));
+                }
             }
             // A function of a row can be called as if it were a column.
             if (text.isCall(index) || text.at(index - 1).isSymbol(".")) {
@@ -235,6 +244,13 @@ public final class Excerpt {
         }
     }
 
+    /** Without the first type of a name, the companion would quietly take one from later on the search path. */
+    private void checkNamesake(ObjectName type, ObjectName first) {
+        if (exists(type) && !exists(first)) {
+            throw new Declined("it lacks the type %s, which hides %s".formatted(first.sql(), type.sql()));
+        }
+    }
+
     boolean isBrought(ObjectName type) {
         return brought.contains(type.schema() + "." + type.name());
     }
@@ -253,7 +269,7 @@ public final class Excerpt {
                         .map(type -> type.schema() + "." + type.name() + (type.array() ? "[]" : ""))
                         .collect(joining(" "));
                 if (!brought.contains(name + " " + operands)
-                        && routine.parameters().stream().allMatch(this::exists)) {
+                        && routine.parameters().stream().allMatch(type -> exists(ObjectName.type(type.schema(), type.name())))) {
                     throw new Declined(
                             "the source has its own %s for %s".formatted(name, operands.replace(" ", " and ")));
                 }
@@ -261,8 +277,7 @@ public final class Excerpt {
         });
     }
 
-    private boolean exists(SourceRoutine.Type type) {
-        ObjectName name = ObjectName.type(type.schema(), type.name());
-        return type.schema().equals("pg_catalog") || isBrought(name) || declarations.containsKey(name);
+    private boolean exists(ObjectName type) {
+        return type.schema().equals("pg_catalog") || isBrought(type) || declarations.containsKey(type);
     }
 }

@@ -41,9 +41,13 @@ final class TypeDeclarations {
         return builtIns.contains(name);
     }
 
+    boolean has(ObjectName name) {
+        return withParts.contains(name) || plainDomains.contains(name);
+    }
+
     /** Whether it is one that the user may not name. */
     boolean isHidden(ObjectName name) {
-        if (!withParts.contains(name) && !plainDomains.contains(name)) {
+        if (!has(name)) {
             return false;
         }
         return !excerpt.source.catalog().mayUseSchema(name.schema(), Actor.SESSION)

@@ -197,6 +197,17 @@ class CompanionIT {
     }
 
     @Test
+    void aTypeThatItLacksStillHidesADomainLaterOnThePath() throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            String query = "SELECT '[1,2)'::span WHERE hashtext('') IS NOT NULL";
+            update(live, "SET search_path = namesakes, public");
+            assertThat(rows(live, query)).containsExactly("[");
+            update(live, "SET search_path = public, namesakes");
+            assertFails(live, query, "0A000", "hides namesakes.span");
+        }
+    }
+
+    @Test
     void aPolicyOrAViewsOwnerThatCannotBeFollowedStillRefuses() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertFails(tenant, "SELECT count_notes()", "42704", "app.tenant");

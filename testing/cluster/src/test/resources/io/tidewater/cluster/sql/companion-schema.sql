@@ -22,6 +22,8 @@ CREATE TABLE events_low PARTITION OF events FOR VALUES FROM (1) TO (10);
 CREATE TABLE events_high PARTITION OF events FOR VALUES FROM (10) TO (99);
 INSERT INTO events SELECT generate_series(1, 30);
 CREATE UNLOGGED TABLE scratch AS SELECT 1 AS n;
+CREATE SCHEMA namesakes;
+CREATE DOMAIN namesakes.span AS varchar(1);
 CREATE SCHEMA other;
 CREATE TABLE other.orders AS SELECT 7 AS id;
 CREATE TABLE "Odd ""Name" AS SELECT 1 AS "a b";
