@@ -25,14 +25,24 @@ record DomainCasts(ExpressionAnalyzer expressions) {
     /** Empty unless the type is a domain. */
     Optional<Expr> analyze(Node.Cast cast) {
         TypeName name = cast.type();
+        return find(name).map(domain -> checked(asBase(cast, domain), name.name(), domain));
+    }
+
+    /** For a type that is named here and cast to in a definition, which may name any domain. */
+    void checkName(TypeName name, ExpressionAnalyzer definition) {
+        if (find(name).isEmpty() && new DomainCasts(definition).find(name).isPresent()) {
+            throw new PgException(SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist".formatted(name.name()));
+        }
+    }
+
+    private Optional<SourceDomain> find(TypeName name) {
         Catalog catalog = expressions.analysis.catalog;
         if (name.array() || !name.modifiers().isEmpty() || SqlTypes.find(name).isPresent()) {
             return Optional.empty();
         }
         return Optional.ofNullable(name.schema())
                 .or(() -> catalog.schemaOfType(name.name()))
-                .flatMap(schema -> catalog.domain(schema, name.name()).filter(_ -> mayName(schema, name)))
-                .map(domain -> checked(asBase(cast, domain), name.name(), domain));
+                .flatMap(schema -> catalog.domain(schema, name.name()).filter(_ -> mayName(schema, name)));
     }
 
     /** A search path passes over a closed schema. What a view or a policy names was looked up when that was created. */

@@ -360,8 +360,9 @@ final class FromAnalyzer {
                 text = functions.call(
                         "#within_length", text, Expr.integer(type.resolve().length()));
             }
-            Expr value = analysis.expressions(Scope.ofDefinition(List.of(text)))
-                    .analyze(new Node.Cast(new Node.Parameter(0), type));
+            ExpressionAnalyzer ofText = analysis.expressions(Scope.ofDefinition(List.of(text)));
+            new DomainCasts(analysis.expressions(scope)).checkName(type, ofText);
+            Expr value = ofText.analyze(new Node.Cast(new Node.Parameter(0), type));
             columns.add(new NamedValue(name, value, CastAnalyzer.modifier(type)));
         }
         return new Rows(Plan.Select.of(rows.plan(), List.of(), List.of()), columns, rows.sequence())
