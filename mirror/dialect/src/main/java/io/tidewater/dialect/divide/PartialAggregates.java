@@ -19,14 +19,16 @@ import java.util.Optional;
 final class PartialAggregates {
     private static final Aggregate.Clauses DISTINCT = new Aggregate.Clauses(true, List.of(), Core.TRUE, null);
 
-    private final List<Expr> dividedBy;
+    /** Values that only one of a group's partial rows can have seen, so that their distinct counts add up. */
+    private final List<Expr> seenOnce;
+
     private final PartialRows rows = new PartialRows();
     private final Map<Expr, Projection> keys = new LinkedHashMap<>();
     private final Map<Expr, Projection> partials = new LinkedHashMap<>();
     private boolean needsAllRows;
 
-    private PartialAggregates(List<Expr> dividedBy) {
-        this.dividedBy = dividedBy;
+    private PartialAggregates(List<Expr> seenOnce) {
+        this.seenOnce = seenOnce;
     }
 
     /**
@@ -35,7 +37,16 @@ final class PartialAggregates {
      * @param dividedBy rows that agree in these values are in the same part
      */
     static Optional<Cut> of(Plan.Grouping whole, List<Expr> dividedBy) {
-        return new PartialAggregates(dividedBy).cut(whole);
+        return new PartialAggregates(hasOneRowPerGroup(whole, dividedBy) ? dividedBy : List.of()).cut(whole);
+    }
+
+    /** Whether a part gives no group in several rows, which could each count the same distinct value. */
+    private static boolean hasOneRowPerGroup(Plan.Grouping whole, List<Expr> dividedBy) {
+        List<Slot> keys = whole.keys().stream().map(Projection::slot).toList();
+        return whole.sets().stream().allMatch(set -> set.containsAll(keys))
+                && Steps.aggregates(whole)
+                        .filter(call -> call.clauses().distinct())
+                        .allMatch(call -> call.arguments().equals(dividedBy));
     }
 
     private Optional<Cut> cut(Plan.Grouping whole) {
@@ -63,7 +74,7 @@ final class PartialAggregates {
     private Expr merged(Aggregate call) {
         if (!call.order().isEmpty()) {
             return unmergeable(call);
-        } else if (call.clauses().distinct() && !call.arguments().equals(dividedBy)) {
+        } else if (call.clauses().distinct() && !call.arguments().equals(seenOnce)) {
             return ofDistinctValues(call);
         }
         return switch (call.function()) {

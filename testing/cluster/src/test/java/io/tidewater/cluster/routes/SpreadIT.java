@@ -114,6 +114,12 @@ class SpreadIT {
                                     ::formatted)
                     .map(Probe::of)
                     .forEach(queries::add);
+            Stream.of(
+                            "SELECT count(DISTINCT l_orderkey), count(DISTINCT l_linenumber) FROM lineitem",
+                            "SELECT count(DISTINCT l_suppkey), sum(DISTINCT l_linenumber) FROM lineitem",
+                            "SELECT l_returnflag, count(DISTINCT l_orderkey) FROM lineitem GROUP BY ROLLUP (1)")
+                    .map(Probe::of)
+                    .forEach(queries::add);
             assertAllSame(queries, source, live);
             assertThat(gauge(both, "query-1", "spread_queries_total")).isEqualTo(queries.size());
             assertThat(gauge(both, "query-1", "spread_handovers_total")).isZero();
