@@ -51,3 +51,18 @@ Levels of cells in powers of two would bear any skew, but repeat each point for 
 
 Unpacking dictionary codes in pairs took them from 1.08 to about 0.5 ns a value. Deltas stay at 1.1 ns: pairs gained nothing (removed by the commit "Decode deltas one at a time again"), and nor did unpacking a block before adding it up.
 NULLs are now read as bits and spread without a branch, which was not timed by itself. Strings without a dictionary are as they were.
+
+## An independent try
+
+A tester (a model) compared about 1,700 generated joins and 1,900 joins on ranges with PostgreSQL 15 and 18, under writes. They had outer and anti joins, null keys, keys of two types, shared `WITH` queries and infinite bounds.
+Another 51 had conditions that fail on rows which a policy hides. No narrowing gave a wrong answer or showed a hidden row. Two kinds of query failed that 0.4.0 answers, and both are mended:
+
+- An idle node gave DuckDB a query that only Java can answer, such as `q + 0 <> 0 AND total / q > 2`. Java now has its turn after such a failure.
+- In an outer join that keeps its ranges, `WHERE` came after their bounds, and so no longer guarded a cast or a division.
+
+What is left:
+
+- A point or a bound that fails now does so even if the join's other side is empty.
+- In Java, the `ON` of a left join does not guard a cast of the left side's column that the join compares. 0.4.0 fails there too.
+- `NOT EXISTS` with a computed key over a `FULL JOIN`, both reading one `WITH`, took over 8 s for 170,000 rows, as in 0.4.0.
+- No join had over 400,000 keys.

@@ -95,3 +95,11 @@ None was added. RE2 takes the first alternative where PostgreSQL takes the longe
 - `CASE` and `COALESCE` end a tree, so a numeric is printed there.
 - Functions with arrays or intervals go row by row, such as `regexp_match`: about 1 µs.
 - Text with characters beyond U+FFFF, and expressions with lookarounds, word bounds, back references or lazy quantifiers, are searched by Java's backtracking.
+
+## An independent try
+
+A tester (a model) compared about 2,400 generated numeric queries and 1,400 of text, JSON and regular expressions with PostgreSQL 15 under `C` and 18 under `en_US.UTF-8`. Each read 3,000 to 160,000 rows, with values at the edges of 64 and 128 bits, NaN, and characters whose cases are irregular.
+None got another answer. Under 2% of the numeric ones were refused, for passing 38 or 54 digits.
+
+Casts to domains had two gaps, both mended. The column list of `json_to_record` needed no `USAGE`. The companion took a domain from later on the search path if it lacked the type that hides it.
+A cast to `regtype` still finds a type's name in a closed schema.

@@ -77,3 +77,12 @@ One difference was that the asking node now waited for a peer's share to be over
 
 At 2 billion rows on four nodes, 87% of 2.5 analysts' queries a second timed out, and the garbage of their scans took the tenants' median to 3 s. Two rules followed, and neither has been measured at that size.
 Heavy scans rest while small queries start late (`HeavyPace`). A spread query whose part cannot start within a quarter of its time-out is refused, since parts that start late use the lane and then time out.
+
+## An independent try
+
+A tester (a model) ran generated joins, groupings and top-N on three query nodes against PostgreSQL 18 under `en_US.UTF-8`. The tables had 160,000 to 250,000 rows, and were rewritten meanwhile.
+Over 700 of the queries were spread by `EXPLAIN`'s word. About 950 more ran under row security, where it does not say.
+
+One answer was wrong. A part's `count(DISTINCT)` of the dividing column was added to the others', though the part gave a group in several rows. That happens under `ROLLUP`, and beside any other `DISTINCT` aggregate.
+Such queries now send the values themselves, so their partial results are larger, and some run on one node. Parts could avoid that by grouping sets of their own, which was not built.
+Nodes were not killed or paused in this try.

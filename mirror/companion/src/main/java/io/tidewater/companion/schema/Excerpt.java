@@ -269,7 +269,8 @@ public final class Excerpt {
                         .map(type -> type.schema() + "." + type.name() + (type.array() ? "[]" : ""))
                         .collect(joining(" "));
                 if (!brought.contains(name + " " + operands)
-                        && routine.parameters().stream().allMatch(type -> exists(ObjectName.type(type.schema(), type.name())))) {
+                        && routine.parameters().stream()
+                                .allMatch(type -> exists(ObjectName.type(type.schema(), type.name())))) {
                     throw new Declined(
                             "the source has its own %s for %s".formatted(name, operands.replace(" ", " and ")));
                 }

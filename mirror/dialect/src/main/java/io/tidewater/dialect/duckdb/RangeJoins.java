@@ -190,13 +190,8 @@ final class RangeJoins extends PlanMapper {
         Projection low = Projection.of(real(JUST_BELOW, place(between.low)));
         Projection high = Projection.of(real(JUST_ABOVE, place(between.high)));
         Projection holdsAny = Projection.of(Comparison.AT_MOST.apply(between.low, between.high));
-        Plan placed = adding(
-                        ranges,
-                        ownTests(ranges, tests),
-                        low,
-                        high,
-                        holdsAny)
-                .arranged(Barrier.inOrder(List.of()));
+        Plan placed =
+                adding(ranges, ownTests(ranges, tests), low, high, holdsAny).arranged(Barrier.inOrder(List.of()));
 
         Projection start = Projection.of(real(GRID_START, high.slot()));
         Projection end = Projection.of(real(GRID_END, low.slot(), start.value()));

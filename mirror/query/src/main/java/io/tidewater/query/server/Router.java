@@ -129,7 +129,9 @@ final class Router {
         try {
             return byScans(query, () -> java.run(compiled, query, Size.MIDDLING, standsBack), mayAvoidScans);
         } catch (PgException e) {
-            HeldRows rows = stoodBack.get() && dependsOnExecutor(e) ? java.run(compiled, query, Size.MIDDLING, _ -> false) : null;
+            HeldRows rows = stoodBack.get() && dependsOnExecutor(e)
+                    ? java.run(compiled, query, Size.MIDDLING, _ -> false)
+                    : null;
             if (rows == null) {
                 throw e;
             }
@@ -139,7 +141,8 @@ final class Router {
 
     /** A refusal, or an error in a value that another order of the conditions never computes. */
     private static boolean dependsOnExecutor(PgException failure) {
-        return failure.state() == SqlState.FEATURE_NOT_SUPPORTED || failure.code().startsWith(DATA_EXCEPTIONS);
+        return failure.state() == SqlState.FEATURE_NOT_SUPPORTED
+                || failure.code().startsWith(DATA_EXCEPTIONS);
     }
 
     /**

@@ -4,8 +4,8 @@ import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Probe;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -33,7 +33,11 @@ class IdleNodeTest {
 
     @BeforeEach
     void awaitIdleness() {
-        Eventually.until("DuckDB goes first", () -> Answer.of(live, Probe.of("EXPLAIN SELECT sum(n % 7) FROM numbers")).toString().contains("Route: DuckDB"));
+        Eventually.until(
+                "DuckDB goes first",
+                () -> Answer.of(live, Probe.of("EXPLAIN SELECT sum(n % 7) FROM numbers"))
+                        .toString()
+                        .contains("Route: DuckDB"));
     }
 
     @AfterAll

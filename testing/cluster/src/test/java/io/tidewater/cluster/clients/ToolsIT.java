@@ -370,10 +370,15 @@ class ToolsIT {
         assertThat(psql(ana, "SELECT 'x'::sealed.grade").err()).contains("42501", "schema sealed");
         assertThat(psql(ana, "SET search_path = sealed; SELECT 'x'::grade").err())
                 .contains("0A000");
-        assertThat(psql(ana, "SELECT * FROM json_to_record('{}') r (x sealed.grade)").err()).contains("42501", "schema sealed");
-        assertThat(psql(ana, "SET search_path = sealed; SELECT * FROM json_to_record('{}') r (x grade)").err()).contains("42704");
+        assertThat(psql(ana, "SELECT * FROM json_to_record('{}') r (x sealed.grade)")
+                        .err())
+                .contains("42501", "schema sealed");
+        assertThat(psql(ana, "SET search_path = sealed; SELECT * FROM json_to_record('{}') r (x grade)")
+                        .err())
+                .contains("42704");
         psql(ana, "SELECT 'x'::public.code").succeeded();
-        psql(ana, "SELECT * FROM json_to_record('{\"x\": \"x\"}') r (x public.code)").succeeded();
+        psql(ana, "SELECT * FROM json_to_record('{\"x\": \"x\"}') r (x public.code)")
+                .succeeded();
         assertThat(psql(ana, "SET app.tenant = 2; EXPLAIN VERBOSE TABLE notes")
                         .succeeded()
                         .out())
