@@ -53,3 +53,25 @@ The tests that expected refusals were run with the companion on, which found the
 - The printed text of a view over a join's whole row takes columns that were added later. Such a view stays refused.
 - A function of an outer row's values passes the barrier, since it holds no column of the table. If the mirror refuses it, the statement runs again with no conditions pushed.
 - Storing PL/pgSQL bodies beside exclusions, by the rule for SQL bodies, was tried and taken back. The manual promises that they stay out of the bucket, and a test holds it to that.
+
+## An independent try
+
+A tester (a model) compared the companion with a source of version 18 in `en_US.UTF-8`. It ran about 270 written statements as the owner, as a pool that changes roles and as a user without a role,
+and 210 generated ones with conditions on 26 columns under changing styles, in text and binary. Of those, 79 were refused, nearly all for an unusual style, and one differed, in the binary form of a composite.
+
+No hidden row showed. Each limit gave its error, files and programs were refused, sums held under writes, and pausing or killing the companion or its node did what the manual says.
+
+| found | now |
+|---|---|
+| A temporary view over a view that the companion computes outlasted a revocation, with the old definition. | Whatever is retired loses its grants, and gives `55000`. |
+| A composite's fields lost their collations and domains, so they sorted wrongly. | Refused. |
+| `LIKE … INCLUDING ALL` took no default or key, a domain gave no default, and `LIKE` an unreadable table made one without columns. | Refused. |
+| `'now'` was not the start of the transaction. | Refused. |
+| Text search objects and extensions' versions could differ unseen. | One query describes both servers. Extensions get the source's version, and what still differs is refused. |
+| A `pg_trgm` threshold of the server was ignored. | Inherited. |
+| Under another libc, escapes in strings, functions' bodies and `chr` passed the check of characters. | Checked or refused. This was found by reading, and has never run against another libc. |
+
+`FuzzIT` now runs without the companion, which hid the dialect's refusals from it. With it, one of its 10,000 queries differed: an average of huge intervals overflowed, probably by the order of the rows.
+
+Left as they are: the exceptions that the manual lists, and three harmless differences. A built-in function runs though the source has revoked `EXECUTE`, a type in a closed schema gives `3F000`,
+and a session's user can read a temporary table that it made under another role. Exclusions were not tried with the companion on.

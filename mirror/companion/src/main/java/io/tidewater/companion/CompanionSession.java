@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ public final class CompanionSession implements AutoCloseable {
     /** What the source may have, though the companion lacks it. */
     private static final Pattern LACKING = Pattern.compile(
             "operator does not exist: .*|(type|collation|text search \\w+) .* does not exist|column .*\\b(tableoid|ctid|[xc]min|[xc]max)\"? does not exist");
+
+    /** See {@code retire} in template.sql. */
+    private static final Pattern OUTDATED =
+            Pattern.compile("permission denied for (?:view|function) (.*) \\(outdated \\d+\\)", Pattern.DOTALL);
 
     /** @param fields empty if it is of a kind that returns no rows */
     public record Shape(List<SqlType> parameters, Optional<List<Field>> fields) {}
@@ -200,6 +205,7 @@ public final class CompanionSession implements AutoCloseable {
         var excerpt = new Excerpt(
                 asker.schema(),
                 key.template().brought(),
+                key.template().equipment(),
                 key.template().collationVersion(),
                 pushesConditions,
                 text,
@@ -209,7 +215,7 @@ public final class CompanionSession implements AutoCloseable {
         }
         String setup = Setup.statements(asker, excerpt);
         var scans = new BoundedScans(asker, excerpt, companion.limits().scannedRows());
-        scans.admit(text.sql());
+        excerpt.tokens().forEach(token -> scans.admit(token.text()));
         return lease.use(key, asker::check, workspace -> {
             key.server().admit(key.user(), Setup.role(asker.client()), asker::check);
             workspace.follow(excerpt, asker::check);
@@ -280,7 +286,14 @@ public final class CompanionSession implements AutoCloseable {
 
     private static RuntimeException explained(PgException error, SqlText text, Excerpt excerpt) {
         Optional<PgException> refusal = excerpt.refusalBehind(error);
-        if (refusal.isPresent()) {
+        Matcher outdated = OUTDATED.matcher(error.getMessage());
+        if (outdated.matches()) {
+            return new PgException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "%s has changed since a temporary view or table that uses it was created"
+                                    .formatted(outdated.group(1)))
+                    .withHint("Drop that, and create it again.");
+        } else if (refusal.isPresent()) {
             return refusal.get();
         } else if (error.state() == SqlState.INSUFFICIENT_PRIVILEGE
                 && excerpt.hasRelation(error.getMessage().replaceFirst(".*? view ", ""))) {

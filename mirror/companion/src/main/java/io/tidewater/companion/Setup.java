@@ -2,18 +2,25 @@ package io.tidewater.companion;
 
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static io.tidewater.pgsql.lexer.Quoting.literal;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import io.tidewater.base.Json;
+import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.Excerpt;
 import io.tidewater.pgsql.codec.IntervalStyle;
+import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgwire.server.Client;
+import io.tidewater.table.schema.Equipment;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Gives the companion's session the role and the settings of the mirror's, for one statement. */
 final class Setup {
@@ -33,6 +41,9 @@ final class Setup {
     private static final List<String> COMPUTED =
             List.of(SessionSettings.ROLE, "session_authorization", "transaction_isolation", "transaction_read_only");
 
+    private static final Pattern NOW = Pattern.compile("(?i)\\s*now\\s*");
+    private static final Pattern NOW_OR_DAY = Pattern.compile("(?is).*\\b(now|today|tomorrow|yesterday)\\b.*");
+
     private Setup() {}
 
     static String role(Client client) {
@@ -41,6 +52,7 @@ final class Setup {
     }
 
     static String statements(Asker asker, Excerpt excerpt) {
+        checkClock(asker, excerpt);
         SessionSettings settings = asker.client().settings();
         Map<String, String> values = new LinkedHashMap<>();
         for (Convention convention : COPIED) {
@@ -58,7 +70,13 @@ final class Setup {
 
         values.put("xmloption", settings.get("xmloption"));
         Map<String, String> shown = shown(asker);
-        values.putAll(Maps.filterKeys(shown, name -> name.matches("pg_trgm\\.\\w+")));
+        Maps.filterKeys(shown, name -> name.matches("pg_trgm\\.\\w+")).forEach((name, value) -> {
+            if (value.equals(Convention.UNKNOWN) && excerpt.tokens().anyMatch(Setup::mayUseThreshold)) {
+                throw new Declined("the source's %s is unknown here. SET it".formatted(name));
+            } else if (!value.isEmpty() && !value.equals(Convention.UNKNOWN)) {
+                values.put(name, value);
+            }
+        });
         values.put("mirror.settings", Json.text(shown));
         asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
         return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
@@ -71,17 +89,33 @@ final class Setup {
                         .collect(joining());
     }
 
+    private static boolean mayUseThreshold(Token token) {
+        return token.kind() != Token.Kind.STRING && token.text().matches("<*%>*|show_limit|.*similarity.*_op");
+    }
+
+    /** These go by the start of the companion's own transaction, which nothing can set. */
+    private static void checkClock(Asker asker, Excerpt excerpt) {
+        ZoneId zone = asker.client().settings().zone();
+        Map<String, String> facts = asker.facts();
+        Instant begun = Instant.parse(requireNonNull(facts.get("now")));
+        Instant now = Instant.parse(requireNonNull(facts.get("statement")));
+        boolean sameDay = LocalDate.ofInstant(begun, zone).equals(LocalDate.ofInstant(now, zone));
+        if (begun.isBefore(now)
+                && excerpt.tokens()
+                        .anyMatch(token -> token.kind() == Token.Kind.STRING
+                                ? (sameDay ? NOW : NOW_OR_DAY)
+                                        .matcher(token.text())
+                                        .matches()
+                                : !sameDay && token.isKeyword("age"))) {
+            throw new Declined("'now', 'today' and age() would not go by the start of this transaction. Use now()");
+        }
+    }
+
     /** A locale or configuration that the machine lacks should cost only the statements that need it. */
     private static boolean matters(Convention convention, String value, Excerpt excerpt) {
         if (convention == Convention.TEXT_SEARCH) {
-            return value.startsWith("pg_catalog.")
-                    || excerpt.mentions(
-                            "to_tsvector",
-                            "to_tsquery",
-                            "plainto_tsquery",
-                            "phraseto_tsquery",
-                            "websearch_to_tsquery",
-                            "ts_headline");
+            return (value.startsWith("pg_catalog.") && excerpt.isAsAtSource(Equipment.BUILT_IN))
+                    || excerpt.searchesText();
         }
         return !LOCALES.contains(convention)
                 || excerpt.mentions("money", "to_char", "to_number", "to_date", "to_timestamp");

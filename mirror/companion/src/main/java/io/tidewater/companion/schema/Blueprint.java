@@ -5,20 +5,24 @@ import static io.tidewater.pgsql.lexer.Quoting.literal;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Equipment;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceServer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * What a database of the companion must share with the source's from its creation.
  *
  * @param options for {@code CREATE DATABASE}
- * @param extensions the schema of each
+ * @param extensions by their names
  */
-public record Blueprint(int version, String options, Map<String, String> extensions) {
+public record Blueprint(int version, String options, Map<String, Extension> extensions) {
+    public record Extension(String schema, Optional<String> version) {}
+
     /** PostgreSQL's own extensions that only compute. Each comes after those that it requires. */
     private static final List<String> HARMLESS = List.of(
             "btree_gist",
@@ -50,11 +54,13 @@ public record Blueprint(int version, String options, Map<String, String> extensi
             case "b" -> "builtin BUILTIN_LOCALE " + literal(server.locale());
             default -> "libc";
         };
-        Map<String, String> extensions = new TreeMap<>(Comparator.comparingInt(HARMLESS::indexOf));
+        Equipment equipment = Equipment.of(database);
+        Map<String, Extension> extensions = new TreeMap<>(Comparator.comparingInt(HARMLESS::indexOf));
         for (SourceFunction function : SourceFunction.all(database)) {
             function.extension()
                     .filter(HARMLESS::contains)
-                    .ifPresent(name -> extensions.put(name, function.namespace()));
+                    .ifPresent(
+                            name -> extensions.put(name, new Extension(function.namespace(), equipment.version(name))));
         }
         return new Blueprint(
                 server.version(),

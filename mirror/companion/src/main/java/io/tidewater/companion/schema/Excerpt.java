@@ -13,6 +13,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.table.schema.Equipment;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,14 @@ public final class Excerpt {
     private static final List<String> IMPLIED_ROUTINES =
             List.of(SourceRoutine.CAST, "=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~");
 
+    /** Functions through which a statement can name a configuration or a dictionary. */
+    private static final Pattern SEARCHES_TEXT =
+            Pattern.compile("(jsonb?_)?to_tsvector|(plain|phrase|websearch_)?to_tsquery|ts_(headline|lexize)");
+
+    /** These can make characters that no row and no text holds. */
+    private static final Pattern MAKES_CHARACTERS =
+            Pattern.compile("chr|unistr|convert_from|normalize|pgp_(sym|pub)_decrypt");
+
     private static final Set<SqlState> OF_STAND_INS = Set.of(
             SqlState.INSUFFICIENT_PRIVILEGE,
             SqlState.WRONG_OBJECT_TYPE,
@@ -56,6 +65,7 @@ public final class Excerpt {
     final SourceSchema source;
     final TypeDeclarations types = new TypeDeclarations(this);
     final CollationDeclarations collations;
+    final Equipment equipment;
 
     private final RelationDeclarations relations;
     private final FunctionDeclarations functions = new FunctionDeclarations(this);
@@ -72,6 +82,7 @@ public final class Excerpt {
 
     /**
      * @param brought the types, operators and casts of the companion's extensions
+     * @param equipment the companion's
      * @param collationVersion of the companion's default collation
      * @param pushesConditions whether the mirror is asked to test simple ones
      * @param bound what it may reach through temporary objects
@@ -80,12 +91,14 @@ public final class Excerpt {
     public Excerpt(
             SourceSchema source,
             Set<String> brought,
+            Equipment equipment,
             String collationVersion,
             boolean pushesConditions,
             SqlText statement,
             Set<ObjectName> bound) {
         this.source = source;
         this.brought = brought;
+        this.equipment = equipment;
         relations = new RelationDeclarations(this, pushesConditions);
         collations = new CollationDeclarations(source.catalog().collations(), collationVersion);
         read(statement, source.catalog());
@@ -99,6 +112,79 @@ public final class Excerpt {
         relations.check(texts);
         functions.check(relations.haveDomains());
         checkRoutines();
+        types.checkColumnsOf(statement);
+        checkModelsOf(statement);
+        if (searchesText()) {
+            textSearchMakers().forEach(this::requireAsAtSource);
+        }
+        if (!partlyProven().isEmpty()) {
+            texts.forEach(Excerpt::checkCharacters);
+        }
+    }
+
+    /** Whether it calls a function of text search. The operator {@code @@} may use the default configuration too. */
+    public boolean searchesText() {
+        return words.stream().anyMatch(SEARCHES_TEXT.asMatchPredicate());
+    }
+
+    private Stream<String> textSearchMakers() {
+        return hasWord("ts_lexize")
+                ? Stream.concat(Stream.of(Equipment.BUILT_IN), source.blueprint().extensions().keySet().stream())
+                : Stream.of(Equipment.BUILT_IN);
+    }
+
+    /** @param extension or {@link Equipment#BUILT_IN} */
+    public boolean isAsAtSource(String extension) {
+        return Equipment.of(source.database()).isMatchedBy(equipment, extension);
+    }
+
+    void requireAsAtSource(String extension) {
+        if (!isAsAtSource(extension)) {
+            throw new Declined(
+                    extension.equals(Equipment.BUILT_IN)
+                            ? "the source has altered or hidden a built-in configuration or dictionary of text search"
+                            : "the source's extension %s has another version or dictionary".formatted(extension));
+        }
+    }
+
+    /** {@code LIKE} would copy a stand-in, or a view that has no defaults, constraints or indexes. */
+    private void checkModelsOf(SqlText statement) {
+        statement
+                .words()
+                .filter(index -> statement.isKeyword(index, "like")
+                        && (statement.at(index - 1).isSymbol("(")
+                                || statement.at(index - 1).isSymbol(",")))
+                .map(index -> index + (statement.at(index + 2).isSymbol(".") ? 3 : 1))
+                .filter(model -> hasRelation(statement.at(model).text()))
+                .forEach(model -> {
+                    String name = statement
+                                    .qualifier(model)
+                                    .map(schema -> identifier(schema) + ".")
+                                    .orElse("")
+                            + identifier(statement.at(model).text());
+                    source.describe().accept("SELECT 1 FROM " + name);
+                    if (statement.words().anyMatch(index -> statement.isKeyword(index, "including"))) {
+                        throw new Declined("it lacks the defaults, constraints and indexes of " + name);
+                    }
+                });
+    }
+
+    private static void checkCharacters(SqlText text) {
+        text.words().filter(text::isCall).forEach(index -> {
+            String name = text.at(index).text();
+            boolean isAscii = text.at(index + 2).text().matches("\\d\\d?")
+                    && text.at(index + 3).isSymbol(")");
+            if (MAKES_CHARACTERS.matcher(name).matches() && !isAscii) {
+                throw new Declined(
+                        "its libc is not the source's, and %s may make a character that the two treat differently"
+                                .formatted(name));
+            }
+        });
+    }
+
+    /** Those of the statement and of all that it may call or compute. */
+    public Stream<Token> tokens() {
+        return texts.stream().flatMap(text -> text.tokens().stream());
     }
 
     /** As SET takes it. An empty name finds nothing. */
@@ -141,11 +227,11 @@ public final class Excerpt {
 
     /** The reason behind an error that PostgreSQL has raised over a stand-in. */
     public Optional<PgException> refusalBehind(PgException error) {
+        Optional<PgException> lackedType = relations.namedUnusableColumn().or(functions::refusedForType);
         if (error.state() == SqlState.GROUPING_ERROR) {
             return functions.refusedAggregate();
-        } else if (OF_WRONG_TYPES.contains(error.state())
-                && relations.namedUnusableColumn().isPresent()) {
-            return relations.namedUnusableColumn();
+        } else if (OF_WRONG_TYPES.contains(error.state()) && lackedType.isPresent()) {
+            return lackedType;
         }
         return refusals.entrySet().stream()
                 .filter(refusal -> OF_STAND_INS.contains(error.state())
@@ -257,10 +343,8 @@ public final class Excerpt {
 
     /** The companion lacks the source's own operators and casts, and might quietly choose others. */
     private void checkRoutines() {
-        Stream<String> symbols = texts.stream()
-                .flatMap(text -> text.tokens().stream())
-                .filter(token -> token.kind() == Token.Kind.SYMBOL)
-                .map(Token::text);
+        Stream<String> symbols =
+                tokens().filter(token -> token.kind() == Token.Kind.SYMBOL).map(Token::text);
         Stream.concat(IMPLIED_ROUTINES.stream(), symbols).distinct().forEach(name -> {
             for (SourceRoutine routine : catalogs.values().stream()
                     .flatMap(catalog -> catalog.routines(name).stream())

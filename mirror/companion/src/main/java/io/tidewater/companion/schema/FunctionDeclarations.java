@@ -37,6 +37,7 @@ final class FunctionDeclarations {
     private final Set<ObjectName> namedByBodies = new HashSet<>();
     private final Set<String> overloadedByDomain = new HashSet<>();
     private Optional<PgException> refusedAggregate = Optional.empty();
+    private Optional<PgException> refusedForType = Optional.empty();
 
     FunctionDeclarations(Excerpt excerpt) {
         this.excerpt = excerpt;
@@ -45,6 +46,11 @@ final class FunctionDeclarations {
     /** The stand-in of an aggregate is a plain function, which PostgreSQL finds misplaced. */
     Optional<PgException> refusedAggregate() {
         return refusedAggregate;
+    }
+
+    /** Such a function's stand-in returns text. */
+    Optional<PgException> refusedForType() {
+        return refusedForType;
     }
 
     Set<ObjectName> namedByBodies() {
@@ -90,8 +96,10 @@ final class FunctionDeclarations {
                 function.declaration().orElseThrow(() -> FunctionCatalog.outdated(function));
         if (function.extension()
                 .filter(excerpt.source.blueprint().extensions()::containsKey)
+                .filter(extension -> excerpt.equipment.version(extension).isPresent())
                 .isPresent()) {
             requirePrivileges(function);
+            excerpt.requireAsAtSource(function.extension().get());
             return "";
         }
         function.signature().parameters().forEach(parameter -> excerpt.types.learn(parameter.type()));
@@ -118,6 +126,9 @@ final class FunctionDeclarations {
             excerpt.refuse(name, e);
             if ("a".equals(declared.catalog().get("prokind"))) {
                 refusedAggregate = Optional.of(e);
+            }
+            if (lacking.isPresent()) {
+                refusedForType = Optional.of(e);
             }
             return standIn(name, function, declared, lacking.isEmpty(), needs);
         }

@@ -26,6 +26,7 @@ final class TypeDeclarations {
     private final Excerpt excerpt;
     private final Set<ObjectName> withParts = new HashSet<>();
     private final Set<ObjectName> plainDomains = new HashSet<>();
+    private final Set<String> domains = new HashSet<>();
     private final Set<String> builtIns = new HashSet<>();
 
     /** What the columns and functions that were met say of their types. */
@@ -55,6 +56,27 @@ final class TypeDeclarations {
                         && !excerpt.source
                                 .showsType()
                                 .test(new UserType(name.schema(), name.name(), false, ',', false)));
+    }
+
+    /** The mirror does not know a domain's default, which a column of a temporary table would take. */
+    void checkColumnsOf(SqlText statement) {
+        if (!statement.isKeyword(0, "create", "alter")) {
+            return;
+        }
+        int query = statement
+                .words()
+                .filter(index -> statement.isKeyword(index, "select"))
+                .findFirst()
+                .orElse(statement.tokens().size());
+        statement.words().filter(index -> index < query).forEach(index -> {
+            int column = index - (statement.qualifier(index).isPresent() ? 3 : 1);
+            if (domains.contains(statement.at(index).text())
+                    && statement.at(column).isIdentifier()
+                    && !statement.isKeyword(column, "as", "table", "view", "column")) {
+                throw new Declined("it lacks the default of the domain "
+                        + statement.at(index).text());
+            }
+        });
     }
 
     void learn(SourceFunction.Type type) {
@@ -128,6 +150,7 @@ final class TypeDeclarations {
         if (domain.obstacle().or(() -> ClosedNames.firstIn(checks)).isPresent()) {
             return Optional.empty();
         }
+        domains.add(name.name());
         SqlType base = SqlType.parse(domain.base());
         Optional<String> spelt =
                 spell(base, -1, needs).map(type -> base.scalar().identity() instanceof UserType ? type : domain.base());
@@ -143,9 +166,11 @@ final class TypeDeclarations {
                         .flatMap(SourceType::fields)
                         .map(described -> Lists.transform(
                                 described,
-                                field -> new SourceView.Output(field.name(), field.type(), field.modifier()))));
+                                field -> new SourceView.Output(
+                                        field.name(), field.type(), field.modifier(), field.refined()))));
         return all.flatMap(wanted -> {
             List<String> spelt = wanted.stream()
+                    .filter(field -> !field.refined())
                     .flatMap(field -> spell(SqlType.parse(field.type()), field.modifier(), needs)
                             .map(type -> identifier(field.name()) + " " + type)
                             .stream())

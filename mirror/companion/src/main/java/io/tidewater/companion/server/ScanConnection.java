@@ -28,9 +28,6 @@ final class ScanConnection implements AutoCloseable {
     private static final Pattern IGNORED =
             Pattern.compile("(SET|START|COMMIT|ABORT|SAVEPOINT|RELEASE|ROLLBACK|DEALLOCATE) .*");
 
-    /** See {@code retire} in template.sql. */
-    private static final Pattern OUTDATED = Pattern.compile("[^']* FROM pg_outdated\\.(\\S+).*", Pattern.DOTALL);
-
     private static final int MAX_CURSORS = 256;
     private static final int SEND_BYTES = 32 << 10;
 
@@ -131,14 +128,8 @@ final class ScanConnection implements AutoCloseable {
 
     private void declare(Scans scans) {
         Matcher declare = DECLARE.matcher(parsed);
-        Matcher outdated = OUTDATED.matcher(parsed);
         if (!declare.matches()) {
             throw PgException.unsupported("the request " + parsed);
-        } else if (outdated.matches()) {
-            throw new PgException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "%s has changed since a temporary view of it was created".formatted(outdated.group(1)))
-                    .withHint("Drop the view, and create it again.");
         } else if (cursors.values().stream().filter(cursor -> !cursor.ended).count() == MAX_CURSORS) {
             throw new PgException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a statement may have %d scans under way".formatted(MAX_CURSORS));

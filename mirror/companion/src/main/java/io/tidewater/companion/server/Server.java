@@ -10,6 +10,8 @@ import io.tidewater.companion.schema.Blueprint;
 import io.tidewater.companion.schema.ClosedNames;
 import io.tidewater.companion.schema.Declined;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Equipment;
 import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +43,7 @@ public final class Server implements AutoCloseable {
      * @param collationVersion that of this machine's library
      * @param brought see the view of this name in template.sql
      */
-    public record Template(String name, String collationVersion, Set<String> brought) {}
+    public record Template(String name, String collationVersion, Set<String> brought, Equipment equipment) {}
 
     private final ServerProcess process;
     private final int version;
@@ -127,14 +130,20 @@ public final class Server implements AutoCloseable {
         }
         try (Link inside = administer(name, () -> {})) {
             inside.run(ServerProcess.resource("template.sql"));
-            List<String> available = inside.column("SELECT name FROM pg_available_extensions");
-            blueprint.extensions().forEach((extension, schema) -> {
-                if (available.contains(extension)) {
+            List<List<String>> available = inside.run("SELECT name, version FROM pg_available_extension_versions");
+            blueprint.extensions().forEach((extension, wanted) -> {
+                String schema = wanted.schema();
+                if (available.stream()
+                        .anyMatch(row ->
+                                row.equals(List.of(extension, wanted.version().orElse(row.getLast()))))) {
                     inside.run((schema.equals("pg_catalog")
                                     ? ""
                                     : "CREATE SCHEMA IF NOT EXISTS %s AUTHORIZATION %s; GRANT USAGE ON SCHEMA %1$s TO PUBLIC;"
                                             .formatted(identifier(schema), identifier(DECLARER)))
-                            + "CREATE EXTENSION %s SCHEMA %s".formatted(identifier(extension), identifier(schema)));
+                            + "CREATE EXTENSION %s SCHEMA %s".formatted(identifier(extension), identifier(schema))
+                            + wanted.version()
+                                    .map(it -> " VERSION " + literal(it))
+                                    .orElse(""));
                 }
             });
             inside.run("CALL close_to_users(%s)".formatted(literal(ClosedNames.REVOKED.pattern())));
@@ -143,7 +152,9 @@ public final class Server implements AutoCloseable {
                     inside.column("SELECT coalesce(datcollversion, '') FROM pg_database WHERE datname = "
                                     + literal(name))
                             .getFirst(),
-                    Set.copyOf(inside.column("TABLE brought")));
+                    Set.copyOf(inside.column("TABLE brought")),
+                    new Equipment(Attributes.of(inside.run(Equipment.QUERY).stream()
+                            .collect(Collectors.toMap(List::getFirst, List::getLast)))));
         } catch (PgException e) {
             drop(name, () -> {});
             throw new Declined(

@@ -127,12 +127,12 @@ BEGIN
     BEGIN
       EXECUTE format('DROP %s %s', o.class, o.identity);
     EXCEPTION WHEN dependent_objects_still_exist THEN
-      IF o.class = 'FOREIGN TABLE' THEN
-        EXECUTE format('ALTER FOREIGN TABLE %s OPTIONS (SET schema_name %L)', o.identity, 'pg_outdated');
+      IF o.class = 'VIEW' THEN
+        EXECUTE format('REVOKE SELECT ON %s FROM PUBLIC', o.identity);
       ELSIF o.class = 'FUNCTION' THEN
         EXECUTE format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', o.identity);
       END IF;
-      EXECUTE format('ALTER %s %s RENAME TO %I', o.class, o.identity, format('%s (outdated %s)', left(name, 10), o.oid));
+      EXECUTE format('ALTER %s %s RENAME TO %I', o.class, o.identity, format('%s (outdated %s)', left(name, CASE WHEN octet_length(name) > 40 THEN 10 ELSE 40 END), o.oid));
     END;
   END LOOP;
 END $$;

@@ -1,11 +1,13 @@
 package io.tidewater.postgres.facts;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.postgres.connection.BareConnection;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceUrl;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Equipment;
 import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceServer;
 import java.io.IOException;
@@ -26,7 +28,15 @@ final class DefaultSettings implements Fact {
     private static final List<String> NAMES = Arrays.stream(Convention.values())
             .map(convention -> Ascii.toLowerCase(convention.setting()))
             .toList();
-    private static final String AMONG_NAMES = " IN ('" + String.join("', '", NAMES) + "')";
+
+    /** The companion's extensions go by these. No view lists one until its library is loaded. */
+    private static final List<String> OF_EXTENSIONS = List.of(
+            "pg_trgm.similarity_threshold",
+            "pg_trgm.strict_word_similarity_threshold",
+            "pg_trgm.word_similarity_threshold");
+
+    private static final String AMONG_NAMES =
+            " IN ('" + String.join("', '", Iterables.concat(NAMES, OF_EXTENSIONS)) + "')";
 
     /** Those for one database come last, and so beat those for all. */
     private static final String OVERRIDES = """
@@ -36,9 +46,10 @@ final class DefaultSettings implements Fact {
               AND lower(option_name COLLATE "C") %s
             ORDER BY setdatabase, 1, 2""".formatted(AMONG_NAMES);
 
-    /** It runs under the search path that the database's owner has chosen, so it uses no operator or function. */
-    private static final String OF_SERVER =
-            "SELECT name, source, setting FROM pg_catalog.pg_settings WHERE setting IS NOT NULL";
+    /** It runs under the search path that the database's owner has chosen, so it finds nothing by that. */
+    private static final String OF_SERVER = """
+            SELECT name, source, setting FROM pg_catalog.pg_settings WHERE setting IS NOT NULL
+            UNION ALL SELECT name, '', coalesce(pg_catalog.current_setting(name, true), '') FROM (VALUES ('%s')) names(name)""".formatted(String.join("'), ('", OF_EXTENSIONS));
 
     private static final Set<String> OVERRIDING_SOURCES = Set.of("global", "database", "user", "database user");
 
@@ -50,9 +61,16 @@ final class DefaultSettings implements Fact {
     private record Assignment(String role, String name, String value) {}
 
     /** All that the defaults change with. */
-    private record Version(String owner, String loaded, boolean readsFiles, List<Assignment> overrides) {}
+    private record Version(
+            String owner, String loaded, boolean readsFiles, List<Assignment> overrides, Attributes equipment) {
+        boolean hides(String name) {
+            return overrides.stream()
+                    .anyMatch(it -> it.name.equals(name) && (it.role.isEmpty() || it.role.equals(owner)));
+        }
+    }
 
     private final SourceUrl url;
+    private final Fact equipped = new PolledFact(Equipment.TOPIC, Equipment.QUERY);
     private @Nullable Version version;
     private Attributes defaults = Attributes.NONE;
 
@@ -69,17 +87,18 @@ final class DefaultSettings implements Fact {
     public Attributes read(SourceConnection link) {
         List<Assignment> overrides =
                 link.query(OVERRIDES, row -> new Assignment(row.getString(1), row.getString(2), row.getString(3)));
-        Version now =
-                link.one("""
+        Attributes equipment = equipped.read(link);
+        Version now = link.one(
+                """
                 SELECT session_user, pg_conf_load_time()::text, has_table_privilege('pg_file_settings', 'SELECT')
-                  AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')""", row -> new Version(row.getString(1), row.getString(2), row.getBoolean(3), overrides));
+                  AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')""", row -> new Version(row.getString(1), row.getString(2), row.getBoolean(3), overrides, equipment));
         if (now.equals(version)) {
             return defaults;
         }
         Map<String, String> server = guess(link, now);
         try {
             BareConnection.query(url, link, OF_SERVER).stream()
-                    .filter(row -> !OVERRIDING_SOURCES.contains(row.get(1)))
+                    .filter(row -> !OVERRIDING_SOURCES.contains(row.get(1)) && !now.hides(row.getFirst()))
                     .forEach(row -> server.replace(Ascii.toLowerCase(row.getFirst()), row.getLast()));
             version = now;
         } catch (IOException | SQLException e) {
@@ -88,6 +107,7 @@ final class DefaultSettings implements Fact {
                 return defaults;
             }
         }
+        OF_EXTENSIONS.forEach(name -> server.remove(name, ""));
         Map<String, Map<String, String>> roles = new TreeMap<>();
         overrides.forEach(
                 it -> roles.computeIfAbsent(it.role(), _ -> new TreeMap<>()).put(it.name(), it.value()));
@@ -95,7 +115,8 @@ final class DefaultSettings implements Fact {
         roles.remove("");
         defaults = new SessionDefaults(now.owner(), server, database, roles)
                 .toTopic()
-                .withTopic(SourceServer.TOPIC, server(link));
+                .withTopic(SourceServer.TOPIC, server(link))
+                .withTopic(Equipment.TOPIC, equipment);
         return defaults;
     }
 
@@ -113,7 +134,7 @@ final class DefaultSettings implements Fact {
     /** For the settings that the database or the mirror's own role overrides, so that no connection of ours shows them. */
     private static Map<String, String> guess(SourceConnection link, Version version) {
         Map<String, String> server = new TreeMap<>();
-        NAMES.forEach(name -> server.put(name, Convention.UNKNOWN));
+        Iterables.concat(NAMES, OF_EXTENSIONS).forEach(name -> server.put(name, Convention.UNKNOWN));
         // The driver asks for ISO, which leaves the server's order of day and month in place.
         server.put("datestyle", link.one("SELECT current_setting('DateStyle')", row -> row.getString(1)));
         if (version.readsFiles()) {

@@ -157,7 +157,8 @@ final class PolledFact implements Fact {
                     FROM json_each_text(to_json(t))
                     WHERE key ~ '^typ(len|byval|type|category|ispreferred|input|output|receive|send|align|storage)$'),
                   'array_name', (SELECT typname FROM pg_type WHERE oid = t.typarray),
-                  'fields', (SELECT ARRAY(SELECT json_build_object('number', attnum, 'name', attname, 'type', described -> 'type_name', 'modifier', described -> 'typmod')
+                  'fields', (SELECT ARRAY(SELECT json_build_object('number', attnum, 'name', attname, 'type', described -> 'type_name', 'modifier', described -> 'typmod',
+                        'refined', described -> 'attributes' ->> 'domain' IS NOT NULL OR described -> 'attributes' ->> 'collation' IS NOT NULL)
                       FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = c.oid AND NOT attisdropped ORDER BY attnum)
                     FROM pg_class c WHERE c.oid = t.typrelid AND relkind = 'c'),
                   'bounds', (SELECT @mirror@.type_name(b, NULL) FROM pg_range JOIN pg_type b ON b.oid = rngsubtype WHERE rngtypid = t.oid),

@@ -27,7 +27,8 @@ BEGIN
   RETURN (SELECT json_build_object('name', @mirror@.type_name(t, -1), 'domain', t.oid <> declared,
     'relation', CASE WHEN relkind <> 'c' THEN typrelid::bigint ELSE 0 END,
     'fields', CASE WHEN relkind = 'c' THEN ARRAY(
-      SELECT json_build_object('name', attname, 'type', described -> 'type_name', 'modifier', described -> 'typmod')
+      SELECT json_build_object('name', attname, 'type', described -> 'type_name', 'modifier', described -> 'typmod',
+        'refined', described -> 'attributes' ->> 'domain' IS NOT NULL OR described -> 'attributes' ->> 'collation' IS NOT NULL)
       FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) END)
   FROM @mirror@.types_under(declared) t LEFT JOIN pg_class c ON c.oid = typrelid WHERE typtype <> 'd' LIMIT 1);
 END $$;

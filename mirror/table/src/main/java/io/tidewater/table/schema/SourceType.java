@@ -26,7 +26,8 @@ public record SourceType(
         Optional<String> partner) {
     public static final String TOPIC = "types";
 
-    public record Field(int number, String name, String type, int modifier) {}
+    /** @param refined see {@link SourceView.Output} */
+    public record Field(int number, String name, String type, int modifier, boolean refined) {}
 
     /** Empty for some seconds after a column first has the type. */
     public static Optional<SourceType> of(Attributes database, UserType type) {

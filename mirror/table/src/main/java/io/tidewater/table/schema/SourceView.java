@@ -2,6 +2,7 @@ package io.tidewater.table.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidewater.base.Json;
 import java.util.List;
 import java.util.Objects;
@@ -48,8 +49,19 @@ public record SourceView(int id, long oid, Heading heading, Optional<Definition>
         }
     }
 
-    /** @param type as {@link ColumnType#sourceName} */
-    public record Output(String name, String type, int modifier) {}
+    /**
+     * @param type as {@link ColumnType#sourceName}
+     * @param refined whether it is a composite's field with a domain or a collation, which {@code type} does not show
+     */
+    public record Output(
+            String name,
+            String type,
+            int modifier,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean refined) {
+        public Output(String name, String type, int modifier) {
+            this(name, type, modifier, false);
+        }
+    }
 
     /**
      * @param query as the source printed it. Its names are those of that moment, and {@code inputs} says what they mean.

@@ -186,6 +186,9 @@ class CompanionIT {
             max(code) FROM orders GROUP BY paid         | 0A000 | it is an aggregate
             1 # '2'                                     | 0A000 | its own #
             allowed FROM gauges                         | 0A000 | gauges.allowed
+            min((tag).code) FROM labels                 | 0A000 | labels.tag
+            ROW(101)::portion FROM labels               | 0A000 | portion
+            (tag_of('a')).code < 'B'                    | 0A000 | tag_of
             pg_typeof(part) FROM gauges                 | 0A000 | domain
             xmin FROM orders                            | 0A000 | xmin
             id FROM ONLY events                         | 0A000 | ONLY
@@ -270,6 +273,106 @@ class CompanionIT {
             update(source, "DROP FUNCTION stage");
             cluster.awaitPostgres();
             assertFails(live, query, "42883", "stage");
+        }
+    }
+
+    @Test
+    void aTemporaryViewKeepsNoFormerDefinitionOrPrivilege() throws SQLException {
+        change("CREATE VIEW hashed AS SELECT hashint4(1) AS n; GRANT SELECT ON hashed TO pool");
+        try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
+            for (String ddl : List.of(
+                    "CREATE OR REPLACE VIEW hashed AS SELECT hashint4(2) AS n", "REVOKE SELECT ON hashed FROM pool")) {
+                update(tenant, "DISCARD TEMP; CREATE TEMP VIEW mine AS TABLE hashed");
+                assertThat(rows(tenant, "TABLE mine")).hasSize(1);
+                change(ddl);
+                awaitFailure(tenant, "TABLE mine");
+                assertFails(tenant, "TABLE mine", "55000", "hashed has changed");
+            }
+        }
+    }
+
+    @Test
+    void aTemporaryTableIsNotMadeWithoutWhatItWouldTakeFromTheSource() throws SQLException {
+        try (Connection live = cluster.mirror("live");
+                Connection tenant = DriverManager.getConnection(tenantUrl)) {
+            assertFails(live, "CREATE TEMP TABLE t (LIKE public.orders INCLUDING ALL)", "0A000", "indexes of");
+            assertFails(live, "CREATE TEMP TABLE t (id int, part share)", "0A000", "default of the domain share");
+            assertFails(tenant, "CREATE TEMP TABLE t (LIKE labels)", "42501", "labels");
+        }
+    }
+
+    @Test
+    void aTimeThatWouldGoByTheCompanionsTransactionIsRefused() throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            update(live, "BEGIN; SELECT pg_sleep(0.01)");
+            assertFails(live, "SELECT hashtext(''), 'now'::timestamptz = now()", "0A000", "Use now()");
+        }
+    }
+
+    @Test
+    void textSearchIsRefusedWhileTheSourcesDiffers() throws SQLException {
+        String query = "SELECT to_tsvector('dutch', 'de boeken')";
+        String mapping = "ALTER TEXT SEARCH CONFIGURATION dutch ALTER MAPPING FOR asciiword WITH ";
+        try (Connection live = cluster.mirror("live")) {
+            change(mapping + "simple");
+            try {
+                awaitFailure(live, query);
+                assertFails(live, query, "0A000", "has altered");
+                assertFails(live, "SELECT bio @@ 'boek'::tsquery FROM customers", "0A000", "text search");
+                assertThat(rows(live, "SELECT jsonb '1' @@ '$ > 0'")).containsExactly("t");
+            } finally {
+                change(mapping + "dutch_stem");
+                awaitSourcesAnswer(query);
+            }
+        }
+    }
+
+    @Test
+    void anExtensionHasTheSourcesVersionAndDictionary() throws SQLException {
+        change("CREATE EXTENSION fuzzystrmatch VERSION '1.1'; CREATE EXTENSION dict_int;"
+                + "CREATE FUNCTION daitch_mokotoff(text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'");
+        awaitSourcesAnswer("SELECT soundex('Anne'), daitch_mokotoff('Anne')");
+        String query = "SELECT ts_lexize('intdict', '12345678')";
+        awaitSourcesAnswer(query);
+        change("ALTER TEXT SEARCH DICTIONARY intdict (MAXLEN = 2)");
+        try (Connection live = cluster.mirror("live")) {
+            awaitFailure(live, query);
+            assertFails(live, query, "0A000", "dict_int");
+        }
+    }
+
+    @Test
+    void aThresholdOfTheSourcesServerHolds() throws SQLException {
+        try (Connection source = postgres.connect("postgres")) {
+            update(source, "LOAD 'pg_trgm'");
+            update(source, "ALTER SYSTEM SET pg_trgm.strict_word_similarity_threshold = 0.95");
+            update(source, "SELECT pg_reload_conf()");
+        }
+        try (Connection live = cluster.mirror("live")) {
+            Eventually.until(
+                    "the threshold holds",
+                    () -> outcome(live, "SELECT 'boots' OPERATOR(ext.<<%) 'boot'") instanceof List<?> lines
+                            && lines.getLast().equals("f"));
+        }
+    }
+
+    private static void change(String ddl) throws SQLException {
+        try (Connection source = postgres.connect("postgres")) {
+            update(source, ddl);
+        }
+        cluster.awaitPostgres();
+    }
+
+    private static void awaitFailure(Connection mirror, String query) {
+        Eventually.until(query + " fails", () -> !(outcome(mirror, query) instanceof List));
+    }
+
+    private static void awaitSourcesAnswer(String query) throws SQLException {
+        try (Connection source = postgres.connect("postgres");
+                Connection live = cluster.mirror("live")) {
+            Object expected = outcome(source, query);
+            assertThat(expected).isInstanceOf(List.class);
+            Eventually.until(query + " is answered", () -> outcome(live, query).equals(expected));
         }
     }
 

@@ -76,3 +76,7 @@ REVOKE EXECUTE ON FUNCTION private FROM PUBLIC;
 GRANT SELECT (id, tenant, body) ON notes TO pool, auditor;
 GRANT SELECT ON drafts, all_notes, my_notes, note_ids TO pool;
 ALTER DATABASE postgres SET default_text_search_config = 'pg_catalog.german';
+CREATE TYPE tag AS (code text COLLATE "C");
+CREATE TYPE portion AS (part share);
+CREATE TABLE labels (id int PRIMARY KEY, tag tag, size portion);
+CREATE FUNCTION tag_of(code text) RETURNS tag LANGUAGE plpgsql AS $$ BEGIN RETURN ROW(code); END $$;

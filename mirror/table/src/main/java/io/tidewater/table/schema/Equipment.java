@@ -1,0 +1,49 @@
+package io.tidewater.table.schema;
+
+import java.util.Optional;
+
+/** What can make two servers of one version answer differently. The source and the companion are asked by the same query. */
+public record Equipment(Attributes items) {
+    /** Within that of the {@link SessionDefaults}. */
+    public static final String TOPIC = "equipment";
+
+    /**
+     * The version of each extension, and a digest of the text search objects that it or PostgreSQL itself brings. Their
+     * namesakes count too, since a search path may find those first.
+     */
+    public static final String QUERY = """
+            WITH objects(catalog, id, name, definition) AS (
+              SELECT c.tableoid, c.oid, cfgname, concat_ws(' ', cfgparser, maptokentype, mapseqno, dictname) FROM pg_ts_config c
+                LEFT JOIN pg_ts_config_map ON mapcfg = c.oid LEFT JOIN pg_ts_dict d ON d.oid = mapdict
+              UNION ALL SELECT tableoid, oid, dictname, dictinitoption FROM pg_ts_dict),
+            brought AS (
+              SELECT catalog, name, coalesce(extname, 'built_in') AS maker FROM (SELECT DISTINCT catalog, id, name FROM objects) o
+                LEFT JOIN pg_depend ON (classid, objid, deptype) = (catalog, id, 'e') LEFT JOIN pg_extension e ON e.oid = refobjid
+              WHERE id < 16384 OR e.oid IS NOT NULL)
+            SELECT 'text_search.' || maker, sum(hashtext(concat_ws(' ', name, definition)))::text
+              FROM objects JOIN brought USING (catalog, name) GROUP BY maker
+            UNION ALL SELECT 'version.' || extname, extversion FROM pg_extension""";
+
+    /** Stands for PostgreSQL itself among the names of extensions. */
+    public static final String BUILT_IN = "built_in";
+
+    public static Equipment of(Attributes database) {
+        return new Equipment(database.topic(SessionDefaults.TOPIC).topic(TOPIC));
+    }
+
+    /** Empty for some seconds after it is created. */
+    public Optional<String> version(String extension) {
+        return items.get("version." + extension);
+    }
+
+    /** Whether another server has an extension, and in nothing that is known of this one's differs from it. */
+    public boolean isMatchedBy(Equipment other, String extension) {
+        return (extension.equals(BUILT_IN) || other.version(extension).isPresent())
+                && agrees(other, "version." + extension)
+                && agrees(other, "text_search." + extension);
+    }
+
+    private boolean agrees(Equipment other, String item) {
+        return items.get(item).isEmpty() || items.get(item).equals(other.items.get(item));
+    }
+}
