@@ -16,7 +16,6 @@ import java.util.function.Function;
  * @param narrowed the same plan, with the conditions that its scans test moved into them
  * @param guarded the relations that its reader needs grants on, which leaves out most that only a view reads
  * @param hidesRows whether its scans read rows that its reader may learn nothing of, not even their number
- * @param policiesReadTables whether a policy decides by other rows than the one that it tests
  * @param isVolatile whether two runs on the same rows with the same binding may differ
  */
 public record Translation(
@@ -28,7 +27,7 @@ public record Translation(
         List<ScanPlan> scans,
         List<Relation> guarded,
         boolean hidesRows,
-        boolean policiesReadTables,
+        AccessBasis accessBasis,
         boolean isVolatile,
         Function<Execution, Binding> binder) {
 

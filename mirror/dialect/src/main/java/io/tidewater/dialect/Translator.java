@@ -94,7 +94,7 @@ public final class Translator {
                     query.columns(),
                     query.guarded(),
                     !Barrier.allIn(query.plan()).isEmpty(),
-                    query.policiesReadTables(),
+                    query.accessBasis(),
                     request.catalog()::appliesFilters,
                     0);
         } catch (StackOverflowError e) {
@@ -157,7 +157,7 @@ public final class Translator {
                 from.columns(),
                 from.guarded(),
                 from.hidesRows(),
-                from.policiesReadTables(),
+                from.accessBasis(),
                 appliesFilters,
                 0);
     }
@@ -176,7 +176,7 @@ public final class Translator {
                         from.columns(),
                         from.guarded(),
                         from.hidesRows(),
-                        from.policiesReadTables(),
+                        from.accessBasis(),
                         appliesFilters,
                         attempts))
                 : Optional.empty();
@@ -188,7 +188,7 @@ public final class Translator {
             List<ResultColumn> columns,
             List<Relation> guarded,
             boolean hidesRows,
-            boolean policiesReadTables,
+            AccessBasis accessBasis,
             Predicate<Relation.Table> appliesFilters,
             int attempt) {
         Plan.Select narrowed = ScanFilters.apply(plan, appliesFilters);
@@ -214,7 +214,7 @@ public final class Translator {
                 scanPlans,
                 guarded,
                 hidesRows,
-                policiesReadTables,
+                accessBasis,
                 written.isVolatile(),
                 execution -> bind(Evaluator.of(execution), parameters, hints));
     }

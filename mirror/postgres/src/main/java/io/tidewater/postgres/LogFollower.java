@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import io.tidewater.table.schema.LostLog;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
@@ -218,6 +219,7 @@ final class LogFollower implements AutoCloseable {
         receipts.connect();
         if (stage == Stage.REBUILDING) {
             catalog.dropAll(start.sameHistory());
+            catalog.learn(new Notice.Learned(LostLog.TOPIC, LostLog.mark(start.history())));
         }
         catalog.learn(new Notice.Learned(
                 SkippedPositions.TOPIC, start.skippedPositions().attributes()));

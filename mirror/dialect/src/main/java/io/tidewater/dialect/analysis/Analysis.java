@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.AccessBasis;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
@@ -52,7 +53,7 @@ public final class Analysis {
             List<ResultColumn> columns,
             List<SqlType> parameterTypes,
             List<Relation> guarded,
-            boolean policiesReadTables,
+            AccessBasis accessBasis,
             List<Relation.Mention> mentions) {}
 
     final Conventions conventions;
@@ -132,7 +133,7 @@ public final class Analysis {
                 columns,
                 analysis.parameters.resolved(),
                 analysis.views.guarded(),
-                analysis.policies.haveReadTables(),
+                new AccessBasis(analysis.policies.haveReadTables(), analysis.readers.loans()),
                 analysis.ownViews.mentions());
     }
 

@@ -1,5 +1,9 @@
 package io.tidewater.dialect.analysis;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.AccessBasis;
 import io.tidewater.dialect.Actor;
 import java.util.function.Supplier;
 
@@ -9,9 +13,27 @@ final class Readers {
      * @param callerNeedsGrants what {@code needsGrants} is wherever the caller is the reader
      * @param call counts the bodies of functions around the part, each of which PostgreSQL plans by itself
      */
-    private record State(Actor caller, Actor reader, boolean needsGrants, boolean callerNeedsGrants, int call) {}
+    private record State(Actor caller, Actor reader, boolean needsGrants, boolean callerNeedsGrants, int call) {
+        boolean lends() {
+            return !needsGrants || !reader.equals(Actor.SESSION);
+        }
+    }
 
     private State now = new State(Actor.SESSION, Actor.SESSION, true, true, 0);
+
+    private final List<AccessBasis.Loan> loans = new ArrayList<>();
+    private final List<AccessBasis.Read> lent = new ArrayList<>();
+    private int openLenders;
+
+    List<AccessBasis.Loan> loans() {
+        return List.copyOf(loans);
+    }
+
+    void noteRead(Relation relation) {
+        if (openLenders > 0) {
+            lent.add(new AccessBasis.Read(relation, now.reader));
+        }
+    }
 
     /** Who {@code current_user} is. */
     Actor caller() {
@@ -55,10 +77,16 @@ final class Readers {
     private <T> T in(State inner, Supplier<T> part) {
         State outer = now;
         now = inner;
+        openLenders += inner.lends() ? 1 : 0;
         try {
             return part.get();
         } finally {
             now = outer;
+            openLenders -= inner.lends() ? 1 : 0;
+            if (openLenders == 0 && !lent.isEmpty()) {
+                loans.add(new AccessBasis.Loan(List.copyOf(lent)));
+                lent.clear();
+            }
         }
     }
 }

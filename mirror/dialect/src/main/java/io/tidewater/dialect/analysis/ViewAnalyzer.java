@@ -99,6 +99,7 @@ final class ViewAnalyzer {
     }
 
     void noteRead(Relation relation) {
+        analysis.readers.noteRead(relation);
         if (analysis.readers.needsGrants()) {
             guarded.add(relation);
         }
@@ -133,7 +134,10 @@ final class ViewAnalyzer {
                     view,
                     view.invoker()
                             ? analysis.readers.readingAsCaller(query)
-                            : analysis.readers.readingAs(analysis.catalog.ownerOf(view), query));
+                            : analysis.readers.readingAs(analysis.catalog.ownerOf(view), () -> {
+                                analysis.readers.noteRead(view);
+                                return query.get();
+                            }));
             return view.barrier() ? fenced(rows).refolded(_ -> Folding.NEVER) : rows;
         } catch (PgException e) {
             throw outside(e, reason -> Relation.SourceView.refusal(view.name(), reason))

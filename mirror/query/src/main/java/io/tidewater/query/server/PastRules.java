@@ -2,6 +2,13 @@ package io.tidewater.query.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.access.Rights;
+import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.system.Mirrored;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.AccessBasis;
 import com.google.common.collect.Maps;
 import io.tidewater.base.Position;
 import io.tidewater.pgsql.PgException;
@@ -20,6 +27,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,20 +63,56 @@ final class PastRules {
     }
 
     /** Throws if reading the past would get around what has been decided since. */
-    static void check(BoundQuery query, Snapshot past, Snapshot present) {
-        if (query.plan().translation().policiesReadTables()) {
-            throw new PgException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            AS_OF + " cannot be used where a row security policy reads other tables")
-                    .withDetail("Their old rows could bring back access that has been taken away.")
-                    .withHint("Use a REPEATABLE READ transaction to run several queries at one position.");
+    static void check(BoundQuery query, Rights rights, Snapshot past, Snapshot present) {
+        AccessBasis basis = query.plan().translation().accessBasis();
+        if (basis.policiesReadTables()) {
+            throw refusal("a row security policy reads other tables");
         }
+        basis.loans().forEach(loan -> checkLoan(loan, query.plan().namespace(), rights, present));
         if (ChoiceMarks.differ(past.database(), present.database())) {
             Map<Integer, TableSchema> then = Maps.uniqueIndex(past.tables(), TableSchema::id);
             query.requests()
                     .forEach(request -> requireStillMirrored(
                             request, Objects.requireNonNull(then.get(request.tableId())), present));
         }
+    }
+
+    /** Like a policy, what lends rows may decide only by the row itself, and only by its newest definition. */
+    private static void checkLoan(AccessBasis.Loan loan, RelationNamespace namespace, Rights rights, Snapshot present) {
+        List<AccessBasis.Read> tables = loan.reads().stream()
+                .filter(read -> namespace.mirrored(read.relation()) != null)
+                .toList();
+        if (tables.stream().allMatch(read -> needsNoLoan(read, namespace, rights))) {
+            return;
+        } else if (tables.size() > 1) {
+            throw refusal("a view or function combines tables that the user may not read itself");
+        }
+        for (AccessBasis.Read read : loan.reads()) {
+            if (read.relation() instanceof Relation.SourceView view && isRedefined(view, namespace, present)) {
+                throw refusal("view \"%s\" has been redefined since".formatted(view.name()));
+            }
+        }
+    }
+
+    private static boolean needsNoLoan(AccessBasis.Read read, RelationNamespace namespace, Rights rights) {
+        Mirrored table = Objects.requireNonNull(namespace.mirrored(read.relation()));
+        boolean isByOwnPolicies = read.reader().equals(Actor.SESSION) && rights.grants().unrestricted().isEmpty();
+        return rights.allows(table.schema(), table.feed() ? Rights.Use.FEED : isByOwnPolicies ? Rights.Use.QUERY : Rights.Use.WHOLE);
+    }
+
+    private static boolean isRedefined(Relation.SourceView view, RelationNamespace past, Snapshot present) {
+        return past.views().all().stream()
+                .filter(then -> then.heading().namespace().equals(view.schema()) && then.heading().name().equals(view.name()))
+                .anyMatch(then -> !SourceView.find(present.database(), then.oid())
+                        .flatMap(SourceView::definition)
+                        .flatMap(SourceView.Definition::query)
+                        .equals(then.definition().flatMap(SourceView.Definition::query)));
+    }
+
+    private static PgException refusal(String where) {
+        return new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, AS_OF + " cannot be used where " + where)
+                .withDetail("The past could bring back access that has been taken away.")
+                .withHint("Use a REPEATABLE READ transaction to run several queries at one position.");
     }
 
     /** Nothing tells what was dropped at the source from what was excluded, so after a change of choice both are closed. */

@@ -302,7 +302,7 @@ final class QueryRunner implements AutoCloseable {
                     running);
             if (snapshot != null && reads.readsPast()) {
                 PastRules.check(
-                        bound, snapshot, shared.mirror().latest(Database.LIVE).orElseThrow());
+                        bound, authorize(plan), snapshot, shared.mirror().latest(Database.LIVE).orElseThrow());
             }
             T result = action.apply(new SessionRun(
                     bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove()));

@@ -61,7 +61,7 @@ public final class MirroredViews {
         mirroredTables.forEach(table -> takenNames.add(new Relation.Name(table.namespace(), table.name())));
     }
 
-    Collection<SourceView> all() {
+    public Collection<SourceView> all() {
         return byOid.values();
     }
 

@@ -2,6 +2,8 @@ package io.tidewater.scan.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.scan.ReadException;
+import io.tidewater.table.schema.LostLog;
 import com.google.common.collect.Iterables;
 import io.tidewater.base.Position;
 import io.tidewater.log.BelowFloorException;
@@ -162,17 +164,18 @@ public record History(
         }
         Span next = requireNonNull(batches.get(whole + 1)).span;
         Watermark before = end(whole);
-        Watermark cut = asOf.equals(new AsOf.AtPosition(before.position()))
+        boolean isAtEnd = asOf.equals(new AsOf.AtPosition(before.position()));
+        Watermark cut = isAtEnd
                 ? before
                 : BatchCut.find(asOf, before, next, caches.storage());
-        if (cut.position().equals(before.position())) {
-            return at(caches, whole);
+        Schemas schemas = schemas(whole).after(next.begunBy(cut.position()).schemaChanges());
+        if (!isAtEnd && LostLog.liesBetween(schemas.database(), schemas(whole + 1).database())) {
+            throw new ReadException(
+                    ReadException.Reason.NO_SUCH_POSITION,
+                    "%s is not in the mirror's history: the commits between position %d and the new copy that followed never reached it"
+                            .formatted(asOf, before.position().value()));
         }
-        return snapshot(
-                caches,
-                whole + 1,
-                cut,
-                schemas(whole).after(next.begunBy(cut.position()).schemaChanges()));
+        return cut.position().equals(before.position()) ? at(caches, whole) : snapshot(caches, whole + 1, cut, schemas);
     }
 
     MirrorSnapshot snapshot(TableCaches caches, long batch, Watermark watermark, Schemas schemas) {

@@ -39,6 +39,16 @@ class AsOfIT {
                 CREATE TABLE notes (id int PRIMARY KEY, secret text); INSERT INTO notes VALUES (1, 'a'), (2, 'b');
                 CREATE TABLE doors (id int PRIMARY KEY, pin text); INSERT INTO doors VALUES (1, '1234');
                 CREATE TABLE keys (id int PRIMARY KEY);
+                CREATE ROLE bob LOGIN;
+                CREATE TABLE files (id int PRIMARY KEY); INSERT INTO files VALUES (1), (2);
+                CREATE TABLE members (id int PRIMARY KEY);
+                CREATE VIEW my_files AS SELECT id FROM files WHERE id IN (SELECT id FROM members);
+                CREATE FUNCTION lent_files() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = public
+                    AS 'SELECT id FROM files JOIN members USING (id)';
+                CREATE VIEW first_file AS SELECT id FROM files WHERE id = 1;
+                CREATE VIEW narrowed AS SELECT id FROM files;
+                GRANT SELECT ON my_files, first_file, narrowed TO bob;
+                CREATE TABLE counter (n int PRIMARY KEY); INSERT INTO counter VALUES (0);
                 GRANT SELECT ON notes, stock TO ann""");
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
         cluster.awaitPostgres();
@@ -123,6 +133,50 @@ class AsOfIT {
             update(source, "REVOKE SELECT ON notes FROM ann");
             cluster.awaitPostgres();
             assertThatThrownBy(() -> rows(ann, "TABLE notes")).hasMessageContaining("permission denied");
+        }
+    }
+
+    @Test
+    void aViewOrFunctionLendsNoRowsThatItHasStoppedLending() throws SQLException {
+        try (Connection bob = cluster.newUser("bob", "--as-source");
+                Connection owner = cluster.mirror("live")) {
+            update(owner, "CREATE VIEW own_files AS SELECT id FROM files JOIN members USING (id)");
+            cluster.run("user", "grant", "bob", "own_files", "--unrestricted").succeeded();
+            String before = positionAfter("INSERT INTO members VALUES (2)");
+            update(source, "DELETE FROM members; CREATE OR REPLACE VIEW narrowed AS SELECT id FROM files WHERE id < 0");
+            cluster.awaitPostgres();
+            for (String query : List.of("TABLE my_files", "SELECT * FROM lent_files()", "TABLE own_files", "SELECT max(id) FROM narrowed",
+                    "SELECT id FROM my_files WHERE to_jsonb(id) @@ '$ < 3'")) {
+                assertThatThrownBy(() -> asOf(bob, before, query)).as(query).hasMessageContaining("as_of cannot be used where");
+                assertThat(asOf(owner, before, query)).as(query).containsExactly("2");
+            }
+            assertThat(rows(bob, "SELECT * FROM first_file a, first_file b")).containsExactly("1|1");
+        }
+    }
+
+    @Test
+    void aPlaceInLogThatWasLostIsRefused() throws SQLException {
+        String before = positionAfter("UPDATE counter SET n = 1");
+        cluster.awaitPostgres();
+        cluster.run("stop", "capture-0").succeeded();
+        String lost = positionAfter("UPDATE counter SET n = 2");
+        String lostTime = rows(source, "SELECT clock_timestamp()::text").getFirst();
+        update(source, """
+                DO $$ BEGIN
+                    WHILE EXISTS (SELECT FROM pg_replication_slots WHERE active) LOOP PERFORM pg_sleep(0.05); END LOOP;
+                    PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots;
+                END $$""");
+        cluster.run("start", "capture-0").succeeded();
+        cluster.awaitPostgres();
+        String after = positionAfter("UPDATE counter SET n = 3");
+        update(source, "UPDATE counter SET n = 4");
+        cluster.awaitPostgres();
+        try (Connection live = cluster.mirror("live")) {
+            assertThat(asOf(live, before, "TABLE counter")).containsExactly("1");
+            assertThat(asOf(live, after, "TABLE counter")).containsExactly("3");
+            for (String place : List.of(lost, lostTime)) {
+                assertThatThrownBy(() -> asOf(live, place, "TABLE counter")).as(place).hasMessageContaining("never reached it");
+            }
         }
     }
 

@@ -1,0 +1,19 @@
+package io.tidewater.table.schema;
+
+import java.util.Map;
+
+/** Marks the commit that publishes a new copy of every table. It is the first of its batch, and the commits just before it are unknown. */
+public final class LostLog {
+    public static final String TOPIC = "lost_log";
+
+    private LostLog() {}
+
+    /** @param history differs for each such copy */
+    public static Attributes mark(long history) {
+        return Attributes.of(Map.of("history", Long.toString(history)));
+    }
+
+    public static boolean liesBetween(Attributes earlier, Attributes later) {
+        return !earlier.topic(TOPIC).equals(later.topic(TOPIC));
+    }
+}
