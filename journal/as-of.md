@@ -18,3 +18,15 @@ Positions inside a batch existed for `verify`, which has caches of its own and r
 when only an earlier segment is cut. And a feed took the whole last batch.
 
 A dropped column and an excluded one look alike in the log. So what has left the mirror stays readable in the past only while the choice of tables and columns is the same.
+
+## An independent try
+
+A tester (a model) closed two holes.
+
+- A place among commits that capture lost showed the rows from before them. The commit that publishes the new copy now changes an attribute, and a place between it and the batch before is refused.
+- A view or `SECURITY DEFINER` function lent rows by an old membership, and a view by its old definition. Refusing all that is lent would close the past to every user who has only views.
+  So it goes as for policies: one that reads one table once, and is unchanged, still works.
+
+It also compared 19 positions with PostgreSQL 18, across `TRUNCATE`, DDL, new copies and paused apply.
+A position at which a table or column was being copied gets `55000` for good, though the message says "still".
+Left open: a function without `SECURITY DEFINER` that a lending view calls keeps its old body in the past.

@@ -15,3 +15,9 @@ dbt swaps a view by two renames and drops the old one with `CASCADE`. Under Post
 Here the view that is swapped in takes them over. dbt works out from `pg_depend` what a cascade has dropped, and would then try to create views that still exist. So `pg_depend` does not list these views.
 
 The statements were taken from the adapter's macros and replayed. The adapter itself has not been run.
+
+## An independent try
+
+A tester (a model) ran about 100 statements as three kinds of user, on nested, lent, unrestricted and swapped views, with and without the companion. None showed a closed row or column.
+But in the companion, a view earlier on the search path silently took the place of the source's table, also within the source's functions. Both are now refused.
+Left open: a cast of such a bare name to `regclass` gives the view.

@@ -262,6 +262,9 @@ public final class Excerpt {
                 if (need(type, found) && qualifier.isEmpty() && types.has(type)) {
                     under.schemaOfType(word).ifPresent(first -> firstOnPath.put(type, ObjectName.type(first, word)));
                 }
+                if (relations.isOwnView(type) && qualifier.isEmpty() && !text.at(index + 1).isSymbol(".")) {
+                    var _ = under.relation(null, word); // Throws if it would hide a relation of the source.
+                }
             }
             // A function of a row can be called as if it were a column.
             if (text.isCall(index) || text.at(index - 1).isSymbol(".")) {
@@ -281,6 +284,17 @@ public final class Excerpt {
                 readArguments(text, index, under);
             }
         });
+        return found;
+    }
+
+    /** The same for the body of a function of the source. */
+    Set<ObjectName> readBody(SqlText body, Catalog under) {
+        Set<ObjectName> found = read(body, under);
+        for (ObjectName name : found) {
+            if (relations.isOwnView(name)) {
+                throw new Declined("a function of the source names the mirror's own view " + name.sql());
+            }
+        }
         return found;
     }
 

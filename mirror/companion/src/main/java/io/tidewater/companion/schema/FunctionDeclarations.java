@@ -86,7 +86,7 @@ final class FunctionDeclarations {
         for (SourceFunction function : callable.getOrDefault(name, List.of())) {
             Catalog within = caller.sourceFunctions().orElseThrow().within(function, Actor.SESSION);
             if (bodiesRead.add(List.of(function.oid(), within.searchedSchemas()))) {
-                namedByBodies.addAll(excerpt.read(textOf(function).text(), within));
+                namedByBodies.addAll(excerpt.readBody(textOf(function).text(), within));
             }
         }
     }

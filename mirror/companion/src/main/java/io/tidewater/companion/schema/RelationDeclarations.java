@@ -42,6 +42,7 @@ final class RelationDeclarations {
     private final boolean pushesConditions;
     private final Set<String> found = new HashSet<>();
     private final Set<ObjectName> unreadable = new HashSet<>();
+    private final Set<ObjectName> ownViews = new HashSet<>();
     private final Set<String> partitioned = new HashSet<>();
     private final Map<String, List<Relation.Excluded>> excluded = new HashMap<>();
     private final Set<String> xmlColumns = new HashSet<>();
@@ -55,6 +56,10 @@ final class RelationDeclarations {
 
     boolean has(String name) {
         return found.contains(name);
+    }
+
+    boolean isOwnView(ObjectName name) {
+        return ownViews.contains(name);
     }
 
     /** Such a column has the type under its domain here. */
@@ -120,6 +125,9 @@ final class RelationDeclarations {
         }
         if (relation instanceof Relation.OwnView && mayHaveOwnCollation(relation)) {
             throw Relation.SourceView.refusal(name.name(), "the companion cannot tell the collations of its columns");
+        }
+        if (relation instanceof Relation.OwnView) {
+            ownViews.add(name);
         }
         return scanned(name, relation);
     }

@@ -114,6 +114,23 @@ class OwnViewsIT {
     }
 
     @Test
+    void aViewNeverStandsInForTheSourcesTableInTheCompanion() throws SQLException {
+        update(source, """
+                CREATE FUNCTION top_pay() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(amount) FROM pay';
+                CREATE FUNCTION first_extra() RETURNS int LANGUAGE plpgsql STABLE
+                    AS 'DECLARE n int; BEGIN FOR n IN SELECT id FROM extra LOOP RETURN n; END LOOP; END'""");
+        cluster.awaitPostgres();
+        try (Connection reader = cluster.mirror("live")) {
+            update(reader, "CREATE SCHEMA early; CREATE VIEW early.pay AS SELECT 0 AS amount; CREATE VIEW early.extra AS SELECT 1 AS id");
+            update(reader, "SET search_path = early, public");
+            assertThatThrownBy(() -> rows(reader, "SELECT top_pay()")).hasMessageContaining("ambiguous");
+            assertThatThrownBy(() -> update(reader, "CREATE TEMP TABLE kept AS TABLE pay")).hasMessageContaining("ambiguous");
+            assertThatThrownBy(() -> rows(reader, "SELECT first_extra()")).hasFieldOrPropertyWithValue("SQLState", "0A000");
+            assertThat(rows(reader, "SELECT pay.amount FROM early.pay, extra WHERE to_jsonb(id) @@ '$ > 0'")).containsExactly("0");
+        }
+    }
+
+    @Test
     void theSourcesDdlBreaksOnlyWhatItMustAndNeverSilently() throws SQLException {
         update(owner, "CREATE VIEW m.whole AS TABLE parts; CREATE VIEW sizes AS SELECT size FROM parts");
         update(source, "ALTER TABLE parts ADD weight int DEFAULT 3");
