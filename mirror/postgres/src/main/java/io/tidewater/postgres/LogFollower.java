@@ -1,6 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.table.schema.LostLog;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
@@ -41,6 +40,7 @@ import io.tidewater.postgres.slot.Message;
 import io.tidewater.postgres.slot.SlotReader;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
 import java.util.List;

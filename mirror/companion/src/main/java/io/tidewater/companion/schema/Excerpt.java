@@ -262,7 +262,9 @@ public final class Excerpt {
                 if (need(type, found) && qualifier.isEmpty() && types.has(type)) {
                     under.schemaOfType(word).ifPresent(first -> firstOnPath.put(type, ObjectName.type(first, word)));
                 }
-                if (relations.isOwnView(type) && qualifier.isEmpty() && !text.at(index + 1).isSymbol(".")) {
+                if (relations.isOwnView(type)
+                        && qualifier.isEmpty()
+                        && !text.at(index + 1).isSymbol(".")) {
                     var _ = under.relation(null, word); // Throws if it would hide a relation of the source.
                 }
             }

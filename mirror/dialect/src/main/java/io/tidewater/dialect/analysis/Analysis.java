@@ -1,9 +1,9 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.AccessBasis;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.AccessBasis;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Relation;

@@ -1,10 +1,10 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.AccessBasis;
 import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.Relation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Whose privileges and policies hold for the part of a statement that is being analyzed. */

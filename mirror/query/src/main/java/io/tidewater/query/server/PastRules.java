@@ -2,15 +2,11 @@ package io.tidewater.query.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tidewater.table.schema.SourceView;
-import io.tidewater.table.access.Rights;
-import io.tidewater.query.system.RelationNamespace;
-import io.tidewater.query.system.Mirrored;
-import io.tidewater.dialect.Relation;
-import io.tidewater.dialect.Actor;
-import io.tidewater.dialect.AccessBasis;
 import com.google.common.collect.Maps;
 import io.tidewater.base.Position;
+import io.tidewater.dialect.AccessBasis;
+import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Codecs;
@@ -18,12 +14,16 @@ import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.query.system.Mirrored;
+import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -96,13 +96,16 @@ final class PastRules {
 
     private static boolean needsNoLoan(AccessBasis.Read read, RelationNamespace namespace, Rights rights) {
         Mirrored table = Objects.requireNonNull(namespace.mirrored(read.relation()));
-        boolean isByOwnPolicies = read.reader().equals(Actor.SESSION) && rights.grants().unrestricted().isEmpty();
-        return rights.allows(table.schema(), table.feed() ? Rights.Use.FEED : isByOwnPolicies ? Rights.Use.QUERY : Rights.Use.WHOLE);
+        boolean isByOwnPolicies = read.reader().equals(Actor.SESSION)
+                && rights.grants().unrestricted().isEmpty();
+        return rights.allows(
+                table.schema(), table.feed() ? Rights.Use.FEED : isByOwnPolicies ? Rights.Use.QUERY : Rights.Use.WHOLE);
     }
 
     private static boolean isRedefined(Relation.SourceView view, RelationNamespace past, Snapshot present) {
         return past.views().all().stream()
-                .filter(then -> then.heading().namespace().equals(view.schema()) && then.heading().name().equals(view.name()))
+                .filter(then -> then.heading().namespace().equals(view.schema())
+                        && then.heading().name().equals(view.name()))
                 .anyMatch(then -> !SourceView.find(present.database(), then.oid())
                         .flatMap(SourceView::definition)
                         .flatMap(SourceView.Definition::query)

@@ -302,7 +302,10 @@ final class QueryRunner implements AutoCloseable {
                     running);
             if (snapshot != null && reads.readsPast()) {
                 PastRules.check(
-                        bound, authorize(plan), snapshot, shared.mirror().latest(Database.LIVE).orElseThrow());
+                        bound,
+                        authorize(plan),
+                        snapshot,
+                        shared.mirror().latest(Database.LIVE).orElseThrow());
             }
             T result = action.apply(new SessionRun(
                     bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove()));

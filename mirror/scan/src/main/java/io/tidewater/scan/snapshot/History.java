@@ -2,8 +2,6 @@ package io.tidewater.scan.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.scan.ReadException;
-import io.tidewater.table.schema.LostLog;
 import com.google.common.collect.Iterables;
 import io.tidewater.base.Position;
 import io.tidewater.log.BelowFloorException;
@@ -11,9 +9,11 @@ import io.tidewater.log.Chain;
 import io.tidewater.log.DamagedLogException;
 import io.tidewater.log.Entry;
 import io.tidewater.log.LogSlot;
+import io.tidewater.scan.ReadException;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.Watermark;
+import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
@@ -165,11 +165,10 @@ public record History(
         Span next = requireNonNull(batches.get(whole + 1)).span;
         Watermark before = end(whole);
         boolean isAtEnd = asOf.equals(new AsOf.AtPosition(before.position()));
-        Watermark cut = isAtEnd
-                ? before
-                : BatchCut.find(asOf, before, next, caches.storage());
+        Watermark cut = isAtEnd ? before : BatchCut.find(asOf, before, next, caches.storage());
         Schemas schemas = schemas(whole).after(next.begunBy(cut.position()).schemaChanges());
-        if (!isAtEnd && LostLog.liesBetween(schemas.database(), schemas(whole + 1).database())) {
+        if (!isAtEnd
+                && LostLog.liesBetween(schemas.database(), schemas(whole + 1).database())) {
             throw new ReadException(
                     ReadException.Reason.NO_SUCH_POSITION,
                     "%s is not in the mirror's history: the commits between position %d and the new copy that followed never reached it"

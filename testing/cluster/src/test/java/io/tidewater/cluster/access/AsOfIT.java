@@ -15,12 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code tidewater.as_of} shows a PostgreSQL source's past, under the rights of the present. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AsOfIT {
     @TempDir
     static Path dir;
@@ -141,24 +145,32 @@ class AsOfIT {
         try (Connection bob = cluster.newUser("bob", "--as-source");
                 Connection owner = cluster.mirror("live")) {
             update(owner, "CREATE VIEW own_files AS SELECT id FROM files JOIN members USING (id)");
-            cluster.run("user", "grant", "bob", "own_files", "--unrestricted").succeeded();
+            cluster.run("user grant bob", "own_files", "--unrestricted").succeeded();
             String before = positionAfter("INSERT INTO members VALUES (2)");
             update(source, "DELETE FROM members; CREATE OR REPLACE VIEW narrowed AS SELECT id FROM files WHERE id < 0");
             cluster.awaitPostgres();
-            for (String query : List.of("TABLE my_files", "SELECT * FROM lent_files()", "TABLE own_files", "SELECT max(id) FROM narrowed",
+            for (String query : List.of(
+                    "TABLE my_files",
+                    "SELECT * FROM lent_files()",
+                    "TABLE own_files",
+                    "SELECT max(id) FROM narrowed",
                     "SELECT id FROM my_files WHERE to_jsonb(id) @@ '$ < 3'")) {
-                assertThatThrownBy(() -> asOf(bob, before, query)).as(query).hasMessageContaining("as_of cannot be used where");
+                assertThatThrownBy(() -> asOf(bob, before, query))
+                        .as(query)
+                        .hasMessageContaining("as_of cannot be used where");
                 assertThat(asOf(owner, before, query)).as(query).containsExactly("2");
             }
             assertThat(rows(bob, "SELECT * FROM first_file a, first_file b")).containsExactly("1|1");
         }
     }
 
+    /** Comes last, since it has everything copied and described again. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void aPlaceInLogThatWasLostIsRefused() throws SQLException {
         String before = positionAfter("UPDATE counter SET n = 1");
         cluster.awaitPostgres();
-        cluster.run("stop", "capture-0").succeeded();
+        cluster.local().stop("capture-1");
         String lost = positionAfter("UPDATE counter SET n = 2");
         String lostTime = rows(source, "SELECT clock_timestamp()::text").getFirst();
         update(source, """
@@ -166,7 +178,7 @@ class AsOfIT {
                     WHILE EXISTS (SELECT FROM pg_replication_slots WHERE active) LOOP PERFORM pg_sleep(0.05); END LOOP;
                     PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots;
                 END $$""");
-        cluster.run("start", "capture-0").succeeded();
+        cluster.run("start", "capture-1").succeeded();
         cluster.awaitPostgres();
         String after = positionAfter("UPDATE counter SET n = 3");
         update(source, "UPDATE counter SET n = 4");
@@ -175,7 +187,9 @@ class AsOfIT {
             assertThat(asOf(live, before, "TABLE counter")).containsExactly("1");
             assertThat(asOf(live, after, "TABLE counter")).containsExactly("3");
             for (String place : List.of(lost, lostTime)) {
-                assertThatThrownBy(() -> asOf(live, place, "TABLE counter")).as(place).hasMessageContaining("never reached it");
+                assertThatThrownBy(() -> asOf(live, place, "TABLE counter"))
+                        .as(place)
+                        .hasMessageContaining("never reached it");
             }
         }
     }

@@ -121,12 +121,17 @@ class OwnViewsIT {
                     AS 'DECLARE n int; BEGIN FOR n IN SELECT id FROM extra LOOP RETURN n; END LOOP; END'""");
         cluster.awaitPostgres();
         try (Connection reader = cluster.mirror("live")) {
-            update(reader, "CREATE SCHEMA early; CREATE VIEW early.pay AS SELECT 0 AS amount; CREATE VIEW early.extra AS SELECT 1 AS id");
+            update(
+                    reader,
+                    "CREATE SCHEMA early; CREATE VIEW early.pay AS SELECT 0 AS amount; CREATE VIEW early.extra AS SELECT 1 AS id");
             update(reader, "SET search_path = early, public");
             assertThatThrownBy(() -> rows(reader, "SELECT top_pay()")).hasMessageContaining("ambiguous");
-            assertThatThrownBy(() -> update(reader, "CREATE TEMP TABLE kept AS TABLE pay")).hasMessageContaining("ambiguous");
-            assertThatThrownBy(() -> rows(reader, "SELECT first_extra()")).hasFieldOrPropertyWithValue("SQLState", "0A000");
-            assertThat(rows(reader, "SELECT pay.amount FROM early.pay, extra WHERE to_jsonb(id) @@ '$ > 0'")).containsExactly("0");
+            assertThatThrownBy(() -> update(reader, "CREATE TEMP TABLE kept AS TABLE pay"))
+                    .hasMessageContaining("ambiguous");
+            assertThatThrownBy(() -> rows(reader, "SELECT first_extra()"))
+                    .hasFieldOrPropertyWithValue("SQLState", "0A000");
+            assertThat(rows(reader, "SELECT pay.amount FROM early.pay, extra WHERE to_jsonb(id) @@ '$ > 0'"))
+                    .containsExactly("0");
         }
     }
 
