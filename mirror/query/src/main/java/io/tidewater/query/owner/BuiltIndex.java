@@ -2,10 +2,11 @@ package io.tidewater.query.owner;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.util.Set;
 
-/** An index that covers enough of its table for tenants to be loaded from it. */
+/** An index that covers enough of its table, in few enough runs, for tenants to be loaded from it. */
 record BuiltIndex(int table, long id, int column) {
     private static final double LEAST_COVERAGE = 0.95;
 
@@ -14,6 +15,7 @@ record BuiltIndex(int table, long id, int column) {
                 .flatMap(schema -> snapshot.target(schema.id()).stream())
                 .flatMap(table -> table.indexes().values().stream()
                         .filter(index -> index.liveRows(table) >= LEAST_COVERAGE * table.liveRows())
+                        .filter(index -> index.runs().size() <= Tenants.MOST_RUNS)
                         .map(index -> new BuiltIndex(
                                 table.id(), index.id(), index.definition().columnId())))
                 .collect(toSet());

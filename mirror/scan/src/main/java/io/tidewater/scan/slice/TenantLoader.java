@@ -35,9 +35,6 @@ final class TenantLoader implements Tenants {
             @Nullable Column column,
             List<Member> children) {}
 
-    /** Each costs a request for each tenant. An index has more only until its first build is merged. */
-    private static final int MOST_RUNS = 24;
-
     private static final int MOST_LISTED = 1 << 20;
     private static final int SHARE_NOT_SPARED = 8;
     private static final int SHARE_LEFT_TO_QUERIES = 256;

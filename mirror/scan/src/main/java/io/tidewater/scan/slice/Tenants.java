@@ -8,6 +8,9 @@ import java.util.List;
 public interface Tenants {
     Tenants NONE = new Tenants() {};
 
+    /** Nothing is loaded ahead from an index with more, since each costs a request for each tenant. Only a first build has so many. */
+    int MOST_RUNS = 24;
+
     default boolean holds(Value tenant) {
         return false;
     }
