@@ -70,6 +70,11 @@ public final class Sql {
         return options;
     }
 
+    /** Whether the node is gone or has turned the client away, so that another may answer. */
+    public static boolean isTheNodesFault(String sqlState) {
+        return sqlState.startsWith("08") || sqlState.startsWith("57P");
+    }
+
     public static void abandon(@Nullable Connection connection) {
         try {
             if (connection != null) {

@@ -79,7 +79,9 @@ public final class TotalsCheck {
                 Sql.run(live, "SET statement_timeout = '10min'; SET tidewater.min_position = " + position);
                 return Sql.rows(live, query);
             } catch (SQLException e) {
-                if (attempt == ATTEMPTS || !SNAPSHOT_TOO_OLD.equals(e.getSQLState())) {
+                if (attempt == ATTEMPTS
+                        || !(SNAPSHOT_TOO_OLD.equals(e.getSQLState())
+                                || Sql.isTheNodesFault(String.valueOf(e.getSQLState())))) {
                     throw e;
                 }
             }

@@ -50,7 +50,7 @@ final class Balancer implements AutoCloseable {
             Pools pools = serving.get(node);
             if (pools != null) {
                 Pool.Exchange exchange = pools.of(request.template()).ask(request, due, keepRows);
-                if (!(exchange.reply() instanceof Reply.Failure failure && failure.isTheNodes())
+                if (!(exchange.reply() instanceof Reply.Failure failure && Sql.isTheNodesFault(failure.code()))
                         || ++attempts == ATTEMPTS) {
                     return exchange;
                 }

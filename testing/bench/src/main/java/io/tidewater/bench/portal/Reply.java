@@ -10,11 +10,6 @@ public sealed interface Reply {
     /** @param code an SQLSTATE, or {@link #TIMEOUT} */
     record Failure(String code, String message) implements Reply {
         public static final String TIMEOUT = "timeout";
-
-        /** Whether the node is gone or has turned the client away, so that another may answer. */
-        boolean isTheNodes() {
-            return code.startsWith("08") || code.startsWith("57P");
-        }
     }
 
     /**
