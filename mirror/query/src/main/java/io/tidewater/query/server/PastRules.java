@@ -23,6 +23,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
@@ -68,7 +69,7 @@ final class PastRules {
         if (basis.policiesReadTables()) {
             throw refusal("a row security policy reads other tables");
         }
-        basis.loans().forEach(loan -> checkLoan(loan, query.plan().namespace(), rights, present));
+        basis.loans().forEach(loan -> checkLoan(loan, query.plan().namespace(), rights, past, present));
         if (ChoiceMarks.differ(past.database(), present.database())) {
             Map<Integer, TableSchema> then = Maps.uniqueIndex(past.tables(), TableSchema::id);
             query.requests()
@@ -78,7 +79,8 @@ final class PastRules {
     }
 
     /** Like a policy, what lends rows may decide only by the row itself, and only by its newest definition. */
-    private static void checkLoan(AccessBasis.Loan loan, RelationNamespace namespace, Rights rights, Snapshot present) {
+    private static void checkLoan(
+            AccessBasis.Loan loan, RelationNamespace namespace, Rights rights, Snapshot past, Snapshot present) {
         List<AccessBasis.Read> tables = loan.reads().stream()
                 .filter(read -> namespace.mirrored(read.relation()) != null)
                 .toList();
@@ -86,6 +88,15 @@ final class PastRules {
             return;
         } else if (tables.size() > 1) {
             throw refusal("a view or function combines tables that the user may not read itself");
+        }
+        for (SourceFunction then : SourceFunction.all(past.database())) {
+            // A plan does not say which functions were written into it, so all count.
+            if (then.body().isPresent()
+                    && SourceFunction.find(present.database(), then.oid())
+                            .filter(then::equals)
+                            .isEmpty()) {
+                throw refusal("a view or function lends rows, and a function has been changed since");
+            }
         }
         for (AccessBasis.Read read : loan.reads()) {
             if (read.relation() instanceof Relation.SourceView view && isRedefined(view, namespace, present)) {

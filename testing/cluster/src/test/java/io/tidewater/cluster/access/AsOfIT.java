@@ -51,7 +51,9 @@ class AsOfIT {
                     AS 'SELECT id FROM files JOIN members USING (id)';
                 CREATE VIEW first_file AS SELECT id FROM files WHERE id = 1;
                 CREATE VIEW narrowed AS SELECT id FROM files;
-                GRANT SELECT ON my_files, first_file, narrowed TO bob;
+                CREATE FUNCTION is_open(id int) RETURNS boolean LANGUAGE sql STABLE RETURN id > 0;
+                CREATE VIEW open_files AS SELECT id FROM files WHERE is_open(id);
+                GRANT SELECT ON my_files, open_files, first_file, narrowed TO bob;
                 CREATE TABLE counter (n int PRIMARY KEY); INSERT INTO counter VALUES (0);
                 GRANT SELECT ON notes, stock TO ann""");
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
@@ -161,6 +163,14 @@ class AsOfIT {
                 assertThat(asOf(owner, before, query)).as(query).containsExactly("2");
             }
             assertThat(rows(bob, "SELECT * FROM first_file a, first_file b")).containsExactly("1|1");
+
+            assertThat(rows(bob, "SELECT max(id) FROM open_files")).containsExactly("2");
+            update(
+                    source,
+                    "CREATE OR REPLACE FUNCTION is_open(id int) RETURNS boolean LANGUAGE sql STABLE RETURN id < 0");
+            cluster.awaitPostgres();
+            assertThatThrownBy(() -> rows(bob, "SELECT max(id) FROM open_files"))
+                    .hasMessageContaining("a function has been changed since");
         }
     }
 
