@@ -134,7 +134,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.has_name_of_domain (type oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM pg_type WHERE typtype = 'd' AND oid >= 16384 AND typname = (SELECT typname FROM pg_type WHERE oid = type));
+  RETURN EXISTS (SELECT FROM pg_type WHERE typtype = 'd' AND oid >= 16384 AND typname IN (SELECT typname FROM pg_type WHERE oid = type));
 END $$;
 
 -- Capture polls the domains. From a commit that changes one, or gives another type its name, casts to it fail until that has been read.
