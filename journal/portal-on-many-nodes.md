@@ -63,3 +63,35 @@ Four nodes shared 5,000 queries a second, each with another collector, for 45 s 
 
 ZGC has the best tail until garbage comes fast, and every node stalled in the collapse after two kills. Its nodes took 37 to 82 s to start, and its heap is shared memory, which `MemoryGuard` would have to count apart.
 G1 only gets slower. One or two nodes keep Shenandoah, since the five panels' p99 of 10 ms allows no pause of 25.
+
+### The second cluster
+
+Its processors were an older generation, whose source held 14,000 to 25,000 commits a second. So it does not compare with the first, and **G1 has not been timed against ZGC on like machines**. Its pauses here were 32 to 39 ms, about once a second.
+
+| commit | offered to 8 nodes | result |
+|---|---|---|
+| `ce521ca8` | the peak, 10,000, and 5 analyses | **Collapsed:** 75% of the tenants' queries timed out. Line items had never been loaded ahead. The pass began when their index was complete, skipped it for its 124 runs, and did not come again after the merge. The final check then lost its connection to a node that shed its clients, so no answer was checked. |
+| `533878d6`'s forerunner †, with that mended | 14,000 to 20,000 commits, 10,000 | A p99 of 106 to 235 ms in each 10 s, at 4 cores a node, while second copies still loaded. |
+| the same † | and 5 analyses | **Collapsed** within 20 s. 88% of the analyses were refused or timed out. Their scans were only 8% of a profile and store requests 15%, but pauses took 9% of the time. Neither the link nor queries that are not spread are limited. |
+| `533878d6` | 12,000 commits, 7,000, with faults | p50 14 ms, **p99 132**, and none of 1.25M failed. The 100 largest had a p90 of 0.6 s, and five queries of the ten largest timed out. **All 531 answers that were checked were right,** and every other gate passed. |
+
+In the last run the p99 of each 10 s was 96 to 151 ms before any fault. One query node was then paused for 12 s, and two were killed together 70 s before the end. The worst for other nodes' clients was 186 ms, and for a failed node's own 2.1 s.
+Its runs were merged after 323 s, with 73 GB written, and nearly all tenants loaded after 540. Apply took 2.7 cores, and 15.3 objects were created a second, against a limit of 15; at the peak, 4.3 and 16.8.
+
+**What limits it.** A node that answers 1,250 queries a second has half its cores idle, and three round trips are 6 ms of the median. The tail probably comes from large tenants' bytes on the link, and from pauses. That was not traced.
+Not run: one node at this size, so no gain of eight over one; DDL, a rolling restart, a wiped or cut-off machine, and 90% amendments.
+
+## Five panels, against 0.4.0
+
+`bench --start-rows 3M --warm-up 40s --duration 20s` on one machine of 32 cores, in this order. All 3,600 answers were right.
+
+| commit | dashboard p99 | commit p99 | query cores | seconds that its CPUs waited for the host |
+|---|---|---|---|---|
+| `bc70a27d` | 12.4 | 3,265 | 3.8 | 333 |
+| `aa618c06` | 13.2 | 334 | 4.2 | 652 |
+| `bc70a27d` | 10.3 | 70 | 2.9 | 73 |
+| `aa618c06` | 8.9 | 68 | 3.4 | 33 |
+| `bc70a27d` | 8.5 | 42 | 2.8 | 19 |
+| `aa618c06` | 13.9 | 111 | 3.8 | 261 |
+
+The p99 follows the host more than the commit. The query nodes take about half a core more than they did.
