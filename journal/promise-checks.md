@@ -511,3 +511,15 @@ New faults kill, pause or split off two nodes at once. A run fails unless the me
 | Held | B1 to B6, with owners, hedges, spread queries, slices on disk and preloading |
 | In part | B8: 250,000 rows. B10: answers. Failures: recovery, not the targets for time. Draining: answers, not that transactions finish. Builds: nothing showed whether a merge was divided by ranges. |
 | Not checked | B7, B9, B11, B12, slow disks, lossy links, three members that die together, upgrades, the companion and `as_of` |
+
+### After the last fixes, at `2717999d`
+
+Five recorders ran side by side, once, at a load of 200 to 340. None found a loss, a wrong answer, a leak or a position that went back, in about 22,000 answers. **Two failed.**
+
+| recorder, seed | faults | result |
+|---|---|---|
+| Slices on five query nodes, 2147475 | 7 | Held |
+| Slices on six, with PostgreSQL, 2147476 | 7 | **Failed:** before any fault, one read and its `EXPLAIN` took 14.5 s under a time-out of 8. It was not traced. 418 others timed out. |
+| Tenants under row security on five, 2147477 | 10 | Held |
+| The built-in source, 2147470 | 7 | **Failed:** two reads of a feed got `72000` early. They look like the known issue, and were not traced. |
+| PostgreSQL, 2147471 | 4 | Held |
