@@ -220,7 +220,7 @@ public final class Settings {
     public static final Setting<Long> QUERY_SCAN_REQUESTS = count(
             "query.scan_requests",
             "5",
-            "Large requests that each query node keeps open for its shares of a scan of everything. Each brings about 40 MB/s, and other queries slow down once they fill the machine's link.");
+            "Large requests that each query node keeps open for its shares of a scan of everything, and for all scans beside 100 small queries a second. Each brings about 40 MB/s, and other queries slow down once they fill the machine's link.");
     public static final Setting<Long> QUERY_RESULT_CACHE = add(
             "query.result_cache",
             "64MB",

@@ -61,7 +61,7 @@ public final class QueryEngine implements AutoCloseable {
     private final Admission admission;
     private final UnsentResults unsent;
     private final ResultCache results;
-    private final HeavyPace pace = new HeavyPace(System::nanoTime);
+    private final HeavyPace pace;
     private final LongAdder heavyRuns = new LongAdder();
     private final LongAdder quickRunsInWorker = new LongAdder();
 
@@ -70,6 +70,7 @@ public final class QueryEngine implements AutoCloseable {
         quick = Lane.quick(limits.quickBytes());
         caps = new StringCaps(limits.stringBytes(), quick);
 
+        pace = new HeavyPace(limits.heavyThreads(), System::nanoTime);
         unsent = new UnsentResults(limits.unsentBytes());
         admission = new Admission(limits, new MemoryGuard(limits.nodeBytes(), false));
         workers = new Workers(limits, admission::contestedTurns, metrics);
@@ -78,6 +79,7 @@ public final class QueryEngine implements AutoCloseable {
         metrics.watch("queries_queued", admission::queued);
         metrics.watch("queries_refused_total", admission::refused);
         metrics.watch("heavy_queries_total", heavyRuns::sum);
+        metrics.watch("heavy_scan_halvings", pace::halvingsNow);
         metrics.watch(
                 "engine_memory_bytes",
                 () -> quick.usedBytes() + MemoryAccount.STRINGS.usedBytes() + workers.usedBytes());
@@ -170,10 +172,19 @@ public final class QueryEngine implements AutoCloseable {
     /** Runs a query on this thread. The task must {@link RunningQuery#giveWay} often. Null if it gave that, or ran out of time. */
     public <T> @Nullable T inJava(RunningQuery query, Supplier<@Nullable T> task) {
         long arrival = System.nanoTime();
-        return admission.<T>inJava(query, () -> {
+        T answer = admission.<T>inJava(query, () -> {
             pace.noteWait(System.nanoTime() - arrival);
             return task.get();
         });
+        if (query.hasProvedSmall()) {
+            pace.noteSmallAnswer();
+        }
+        return answer;
+    }
+
+    /** Whether it answers so many small queries that large work must leave them room. */
+    public boolean servesDashboards() {
+        return pace.servesDashboards();
     }
 
     /** From now on, an {@link Overload} lets no query wait for longer. Heavy ones wait as before. */

@@ -9,7 +9,33 @@ class HeavyPaceTest {
     private static final long MILLI = 1_000_000;
 
     private final AtomicLong clock = new AtomicLong();
-    private final HeavyPace pace = new HeavyPace(clock::get);
+    private final HeavyPace pace = new HeavyPace(1, clock::get);
+
+    @Test
+    void besideDashboardsAllScansTogetherKeepToTheirCores() {
+        for (int i = 0; i < 200; i++) {
+            pace.noteSmallAnswer();
+        }
+        assertThat(restsOfThreeScans()).containsExactly(0, MILLI, 2 * MILLI);
+
+        clock.addAndGet(3000 * MILLI);
+
+        assertThat(restsOfThreeScans()).containsOnly(0);
+    }
+
+    @Test
+    void aTrickleOfSmallQueriesSlowsNoScan() {
+        for (int i = 0; i < 200; i++) {
+            clock.addAndGet(50 * MILLI);
+            pace.noteSmallAnswer();
+        }
+
+        assertThat(restsOfThreeScans()).containsOnly(0);
+    }
+
+    private long[] restsOfThreeScans() {
+        return new long[] {pace.restAfter(MILLI), pace.restAfter(MILLI), pace.restAfter(MILLI)};
+    }
 
     @Test
     void scansNeverRestWhileSmallQueriesStartPromptly() {

@@ -46,6 +46,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -169,6 +170,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             loop("keep the query nodes' membership", this::keepMembership);
         }
         return this;
+    }
+
+    /** See {@link Storage#limitFetchingAhead}. */
+    public void limitFetchingAhead(IntSupplier largeRequests) {
+        follower.storage().limitFetchingAhead(largeRequests);
     }
 
     /** See {@link BoundedCache#lend}. */

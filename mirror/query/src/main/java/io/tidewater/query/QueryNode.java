@@ -69,6 +69,8 @@ public final class QueryNode implements Node {
         mirror = MirrorFollower.start(context, store, peerPort);
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         engine.startWorker();
+        int scanRequests = Math.toIntExact(context.get(Settings.QUERY_SCAN_REQUESTS));
+        mirror.limitFetchingAhead(() -> engine.servesDashboards() ? scanRequests : Integer.MAX_VALUE);
         engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());

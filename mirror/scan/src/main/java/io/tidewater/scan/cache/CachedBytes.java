@@ -218,7 +218,7 @@ public final class CachedBytes implements FileBytes {
     }
 
     private void readAhead(Piece piece) {
-        start(piece, storage::readAhead);
+        start(piece, load -> storage.readAhead(piece.range.length(), load));
     }
 
     private void start(Piece piece, Predicate<Runnable> lane) {
