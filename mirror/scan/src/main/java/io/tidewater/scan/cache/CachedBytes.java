@@ -7,6 +7,7 @@ import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.vector.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,12 +89,17 @@ public final class CachedBytes implements FileBytes {
 
     @Override
     public byte[] read(int from, int length) {
+        return read(from, length, Scratch.NONE);
+    }
+
+    @Override
+    public byte[] read(int from, int length, Scratch scratch) {
         Objects.checkFromIndexSize(from, length, size());
         List<Piece> needed = piecesOf(from, from + length);
         if (needed.size() > 1) {
             needed.forEach(this::readAhead);
         }
-        byte[] bytes = new byte[length];
+        byte[] bytes = scratch.atLeastBytes(length);
         for (Piece piece : needed) {
             int start = Math.max(from, piece.range.from());
             int count = Math.min(from + length, piece.range.to()) - start;

@@ -2,6 +2,7 @@ package io.tidewater.scan.cache;
 
 import com.google.common.hash.HashCode;
 import io.tidewater.table.parquet.ByteRange;
+import io.tidewater.table.vector.Scratch;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -42,13 +43,14 @@ record DiskBlock(Path directory, HashCode file, ByteRange range, long serial) im
     }
 
     void write(byte[] bytes) throws IOException {
-        var stored = ByteBuffer.allocate(storedBytes(bytes.length));
-        for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
-            int length = Math.min(PAGE_BYTES, bytes.length - at);
-            stored.put(bytes, at, length).putInt(checksum(at, bytes, at, length));
-        }
-        try (var out = new FileOutputStream(path().toFile())) {
-            out.write(stored.array());
+        try (var scratch = new Scratch();
+                var out = new FileOutputStream(path().toFile())) {
+            var stored = ByteBuffer.wrap(scratch.atLeastBytes(storedBytes(bytes.length)));
+            for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
+                int length = Math.min(PAGE_BYTES, bytes.length - at);
+                stored.put(bytes, at, length).putInt(checksum(at, bytes, at, length));
+            }
+            out.write(stored.array(), 0, stored.position());
         } catch (IOException e) {
             evicted();
             throw e;
@@ -66,12 +68,18 @@ record DiskBlock(Path directory, HashCode file, ByteRange range, long serial) im
 
     @Override
     public boolean copyTo(int from, byte[] target, int at, int length) {
+        try (var scratch = new Scratch()) {
+            return copyTo(from, target, at, length, scratch);
+        }
+    }
+
+    private boolean copyTo(int from, byte[] target, int at, int length, Scratch scratch) {
         int start = from / PAGE_BYTES * PAGE_BYTES;
         int end = Math.min(range.length(), Math.ceilDiv(from + length, PAGE_BYTES) * PAGE_BYTES);
-        byte[] read = new byte[storedBytes(end - start)];
+        byte[] read = scratch.atLeastBytes(storedBytes(end - start));
         try (var in = new RandomAccessFile(path().toFile(), "r")) {
             in.seek(storedBytes(start));
-            in.readFully(read);
+            in.readFully(read, 0, storedBytes(end - start));
         } catch (IOException _) {
             // Usually an eviction that overtook this read.
             return false;

@@ -1,7 +1,8 @@
 package io.tidewater.scan.cache;
 
 import io.tidewater.table.parquet.ByteRange;
-import java.util.Arrays;
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.vector.Scratch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,14 +12,19 @@ record PassingBytes(Storage storage, CachedBytes cached, List<Fetch> fetches) im
 
     @Override
     public byte[] read(int from, int length) {
+        return read(from, length, Scratch.NONE);
+    }
+
+    @Override
+    public byte[] read(int from, int length, Scratch scratch) {
         for (Fetch fetch : fetches) {
             if (fetch.range.holds(from, length)) {
                 Waits.until(storage.environment(), fetch.bytes);
-                int start = from - fetch.range.from();
-                return Arrays.copyOfRange(Waits.outcome(fetch.bytes), start, start + length);
+                return ByteSource.of(Waits.outcome(fetch.bytes), -fetch.range.from())
+                        .read(from, length, scratch);
             }
         }
-        return cached.read(from, length);
+        return cached.read(from, length, scratch);
     }
 
     @Override

@@ -6,18 +6,22 @@ import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One column of one row group, immutable, in a few primitive arrays that any row can be read from directly. */
 public sealed interface DecodedColumn extends Weighed
         permits LongColumn, DictionaryColumn, PlainBytesColumn, UnpackedColumn, UnpackedDictionary {
+    /** It packs longs and codes, and so keeps neither of those arrays. */
     static DecodedColumn of(ColumnVector vector, ValueOrder order) {
-        return switch (vector) {
-            case LongVector longs -> new LongColumn(longs, order);
-            case BytesVector bytes when bytes.codes() == null -> new PlainBytesColumn(bytes, order);
-            case BytesVector bytes -> new DictionaryColumn(bytes, order);
-        };
+        try (var scratch = new Scratch()) {
+            return switch (vector) {
+                case LongVector longs -> new LongColumn(longs, order, scratch);
+                case BytesVector bytes when bytes.codes() == null -> new PlainBytesColumn(bytes, order);
+                case BytesVector bytes -> new DictionaryColumn(bytes, order, scratch);
+            };
+        }
     }
 
     /** For a column that is read once, or has too few rows to be worth packing. */

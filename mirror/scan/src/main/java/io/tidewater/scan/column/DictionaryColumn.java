@@ -5,6 +5,7 @@ import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.Scratch;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +20,16 @@ final class DictionaryColumn implements DecodedColumn {
     private final PlainBytesColumn entries;
     private final LongColumn codes;
 
-    DictionaryColumn(BytesVector vector, ValueOrder order) {
+    DictionaryColumn(BytesVector vector, ValueOrder order, Scratch scratch) {
         data = vector.data();
         offsets = vector.offsets();
         entries = new PlainBytesColumn(new BytesVector(data, offsets, null, null), order);
         int[] narrow = Objects.requireNonNull(vector.codes());
-        long[] wide = new long[narrow.length];
+        long[] wide = scratch.longs(narrow.length);
         for (int row = 0; row < wide.length; row++) {
             wide[row] = narrow[row];
         }
-        codes = new LongColumn(new LongVector(wide, vector.nulls()), ValueOrder.INTEGERS);
+        codes = new LongColumn(new LongVector(wide, vector.nulls()), ValueOrder.INTEGERS, scratch);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.Scratch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -45,11 +46,11 @@ final class LongColumn implements DecodedColumn {
     private final long widthMask;
     private final byte[] packed;
 
-    LongColumn(LongVector vector, ValueOrder order) {
+    LongColumn(LongVector vector, ValueOrder order, Scratch scratch) {
         this.order = order;
         size = vector.size();
         nulls = vector.nulls();
-        long[] ranks = ranks(vector, order);
+        long[] ranks = ranks(vector, order, scratch);
         zoneBounds = new long[2 * Math.ceilDiv(size, ZONE_ROWS)];
         long lowest = size == 0 ? 0 : ranks[0];
         long highest = lowest;
@@ -68,11 +69,11 @@ final class LongColumn implements DecodedColumn {
     }
 
     /** A null row borrows a neighbour's rank, so that it widens no bounds. */
-    private static long[] ranks(LongVector vector, ValueOrder order) {
+    private static long[] ranks(LongVector vector, ValueOrder order, Scratch scratch) {
         if (order == ValueOrder.INTEGERS && vector.nulls() == null) {
             return vector.values();
         }
-        long[] ranks = new long[vector.size()];
+        long[] ranks = scratch.longs(vector.size());
         int first = 0;
         while (first < ranks.length - 1 && vector.isNull(first)) {
             first++;

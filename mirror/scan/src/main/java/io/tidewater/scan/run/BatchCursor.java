@@ -41,6 +41,7 @@ final class BatchCursor implements Scan.Cursor {
     private long heldBytes;
     private long coldHits;
     private final @Nullable List<VectorBuffer> buffers;
+    private @Nullable Group current;
     private Selection selection = Selection.none(0);
     private int[] rows = {};
     private int nextRow;
@@ -84,6 +85,10 @@ final class BatchCursor implements Scan.Cursor {
 
     private boolean advance() {
         columns.clear();
+        if (current != null) {
+            current.finish();
+            current = null;
+        }
         while (ahead.isEmpty() || (ahead.size() < Math.min(coldHits, MAX_HITS_AHEAD) && !isAtHand(ahead.element()))) {
             Hit hit = hits.get();
             if (hit == null) {
@@ -105,6 +110,7 @@ final class BatchCursor implements Scan.Cursor {
                 first.group == null
                         ? Objects.requireNonNull(first.hit.copy())
                         : Lists.transform(output, first.group::column));
+        current = first.group;
         selection = first.hit.selection();
         rowsLeft = first.hit.count();
         nextRow = 0;

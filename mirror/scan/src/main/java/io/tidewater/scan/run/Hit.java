@@ -51,6 +51,7 @@ record Hit(
         List<DecodedColumn> columns = output.stream()
                 .map(column -> DecodedColumn.forOneUse(source.column(column).take(rows), ValueOrder.of(column.type())))
                 .toList();
+        source.finish();
         return new Hit(part, group, Selection.all(count), count, null, columns);
     }
 }

@@ -104,6 +104,7 @@ final class Search {
             if (found > 0) {
                 return new Hit(group.part(), group.index(), selection, found, group.isPassing() ? group : null, null);
             }
+            group.finish();
         }
         return null;
     }

@@ -16,6 +16,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.Scratch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,14 +45,17 @@ final class CachedGroup {
 
     private final CachedFile file;
     private final RowGroup layout;
-    private final boolean passing;
+
+    /** Lends the arrays of its columns, if it is read once. */
+    private final @Nullable Scratch borrowed;
+
     private final Slot<CachedKeys> keys;
     private final Slot<MaskHistory> masks;
     private volatile Columns columns = new Columns(new long[0], new ColumnSlots[0]);
 
-    /** @param passing whether it is read once */
+    /** @param passing whether it is read once, by one thread at a time */
     CachedGroup(CachedFile file, RowGroup layout, boolean passing) {
-        this.passing = passing;
+        borrowed = passing ? new Scratch() : null;
         this.file = file;
         this.layout = layout;
         keys = file.newSlot();
@@ -67,11 +71,25 @@ final class CachedGroup {
     }
 
     DecodedColumn column(Column column) {
-        return slots(column)
-                .values
-                .get(() -> passing
-                        ? DecodedColumn.forOneUse(read(column), ValueOrder.of(column.type()))
-                        : DecodedColumn.of(read(column), ValueOrder.of(column.type())));
+        return slots(column).values.get(() -> decode(column));
+    }
+
+    private DecodedColumn decode(Column column) {
+        ValueOrder order = ValueOrder.of(column.type());
+        if (borrowed != null) {
+            return DecodedColumn.forOneUse(read(column, borrowed, borrowed), order);
+        }
+        try (var unpacked = new Scratch()) {
+            return DecodedColumn.of(read(column, unpacked, Scratch.NONE), order);
+        }
+    }
+
+    /** See {@link Group#finish}. */
+    void finish() {
+        if (borrowed != null) {
+            release();
+            borrowed.close();
+        }
     }
 
     boolean has(Column column) {
@@ -154,8 +172,8 @@ final class CachedGroup {
         masks.clear();
     }
 
-    private ColumnVector read(Column column) {
-        ColumnVector vector = file.decode(source -> layout.read(source, column));
+    private ColumnVector read(Column column, Scratch numbers, Scratch strings) {
+        ColumnVector vector = file.decode(source -> layout.read(source, column, numbers, strings));
         boolean showsDefault = layout.chunk(column.id()) == null
                 && column.initialDefault().isPresent()
                 && ChangeColumns.ALL.stream().noneMatch(change -> change.id() == column.id());

@@ -122,6 +122,14 @@ public final class Group implements Predicate.Rows {
         return passingDeletes != null;
     }
 
+    /**
+     * Its reader has done with its columns and keys. If no cache shares them, their arrays go to the next group. What {@link
+     * DecodedColumn#take(int[])} gave stays valid.
+     */
+    public void finish() {
+        cached.finish();
+    }
+
     /** Its file's stored deletes, which a passing group holds on to because no cache may. */
     @Nullable
     Mask passingDeletes() {

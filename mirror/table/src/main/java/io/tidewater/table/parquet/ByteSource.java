@@ -3,6 +3,7 @@ package io.tidewater.table.parquet;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.vector.Scratch;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,11 @@ import java.util.List;
 public interface ByteSource {
     byte[] read(int offset, int length);
 
+    /** The same bytes at the start of an array that may be longer, and may be the scratch's. */
+    default byte[] read(int offset, int length, Scratch scratch) {
+        return read(offset, length);
+    }
+
     /** Bytes in memory, in which the file's first byte is, or would be, at {@code fileStart}. */
     static ByteSource of(byte[] bytes, long fileStart) {
         return new ByteSource() {
@@ -19,6 +25,17 @@ public interface ByteSource {
             public byte[] read(int offset, int length) {
                 int start = Math.toIntExact(fileStart + offset);
                 return Arrays.copyOfRange(bytes, start, start + length);
+            }
+
+            @Override
+            public byte[] read(int offset, int length, Scratch scratch) {
+                int start = Math.toIntExact(fileStart + offset);
+                if (length > bytes.length - start) {
+                    return read(offset, length);
+                }
+                byte[] copy = scratch.atLeastBytes(length);
+                System.arraycopy(bytes, start, copy, 0, length);
+                return copy;
             }
 
             @Override

@@ -8,6 +8,7 @@ import io.tidewater.table.schema.Values;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.Scratch;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.apache.parquet.format.Encoding;
@@ -21,62 +22,70 @@ final class ChunkDecoder {
     private final ByteInput in;
     private final String name;
 
-    private ChunkDecoder(ColumnChunk chunk, byte[] bytes, Column column) {
+    /** For what no vector refers to. */
+    private final Scratch temporary;
+
+    private ChunkDecoder(ColumnChunk chunk, ByteSource source, Column column, Scratch temporary) {
         this.chunk = chunk;
-        this.name = "The stored column " + column.name();
-        this.in = new ByteInput(name, bytes);
+        this.temporary = temporary;
+        name = "The stored column " + column.name();
+        byte[] bytes = source.read(chunk.offset(), chunk.length(), temporary);
+        in = new ByteInput(name, bytes, 0, chunk.length());
+        in.check(
+                bytes.length >= chunk.length() && ByteOutput.checksum(bytes, 0, chunk.length()) == chunk.checksum(),
+                "its checksum does not match");
     }
 
-    static ColumnVector decode(ColumnChunk chunk, byte[] bytes, int rows, Column column) {
-        ChunkDecoder decoder = checked(chunk, bytes, column);
-        if (chunk.stats().nullCount() == rows) {
-            return ColumnVector.repeat(column.type(), null, rows);
+    /** See {@link RowGroup#read(ByteSource, Column, Scratch, Scratch)}. */
+    static ColumnVector decode(
+            ColumnChunk chunk, ByteSource source, int rows, Column column, Scratch numbers, Scratch strings) {
+        try (var temporary = new Scratch()) {
+            var decoder = new ChunkDecoder(chunk, source, column, temporary);
+            if (chunk.stats().nullCount() == rows) {
+                return ColumnVector.repeat(column.type(), null, rows);
+            }
+            ColumnVector vector = decoder.readPages(rows, numbers, strings);
+            return vector instanceof LongVector narrow && !column.type().isLong() ? widen(narrow) : vector;
         }
-        ColumnVector vector = decoder.readPages(rows);
-        return vector instanceof LongVector narrow && !column.type().isLong() ? widen(narrow) : vector;
     }
 
     /** The size of its pages once decompressed, from their headers alone. */
-    static long pageBytes(ColumnChunk chunk, byte[] bytes, Column column) {
-        ChunkDecoder decoder = checked(chunk, bytes, column);
-        long total = 0;
-        while (decoder.in.remaining() > 0) {
-            PageHeader header = decoder.readHeader();
-            decoder.in.skip(header.getCompressed_page_size());
-            total += header.getUncompressed_page_size();
+    static long pageBytes(ColumnChunk chunk, ByteSource source, Column column) {
+        try (var temporary = new Scratch()) {
+            var decoder = new ChunkDecoder(chunk, source, column, temporary);
+            long total = 0;
+            while (decoder.in.remaining() > 0) {
+                PageHeader header = decoder.readHeader();
+                decoder.in.skip(header.getCompressed_page_size());
+                total += header.getUncompressed_page_size();
+            }
+            return total;
         }
-        return total;
     }
 
-    private static ChunkDecoder checked(ColumnChunk chunk, byte[] bytes, Column column) {
-        ChunkDecoder decoder = new ChunkDecoder(chunk, bytes, column);
-        decoder.in.check(
-                bytes.length == chunk.length() && ByteOutput.checksum(bytes, 0, bytes.length) == chunk.checksum(),
-                "its checksum does not match");
-        return decoder;
-    }
-
-    private ColumnVector readPages(int rows) {
+    /** The values that are present fill the start of arrays with room for all rows, and are then moved apart. */
+    private ColumnVector readPages(int rows, Scratch numbers, Scratch strings) {
         PageHeader header = readHeader();
         ColumnVector dictionary = null;
         if (header.isSetDictionary_page_header()) {
-            dictionary = readPlain(
-                    readBody(header), header.getDictionary_page_header().getNum_values());
+            int entries = header.getDictionary_page_header().getNum_values();
+            dictionary = readPlain(readBody(header, Encoding.PLAIN, Scratch.NONE), entries, entries, Scratch.NONE);
             header = readHeader();
         }
-        ByteInput page = readBody(header);
+        Encoding encoding = header.getData_page_header().getEncoding();
+        ByteInput page = readBody(header, encoding, strings);
         long[] nulls = chunk.optional() ? readNulls(page, rows) : null;
         int count = rows - chunk.stats().nullCount();
-        Encoding encoding = header.getData_page_header().getEncoding();
         ColumnVector present = switch (encoding) {
-            case PLAIN -> readPlain(page, count);
+            case PLAIN -> readPlain(page, count, rows, chunk.type().isLong() ? numbers : strings);
             case DELTA_BINARY_PACKED ->
-                LongVector.of(DeltaCodec.decode(page, count, chunk.type() == PhysicalType.INT32));
-            case DELTA_LENGTH_BYTE_ARRAY -> PlainCodec.decodeDeltaLength(page, count);
-            case RLE_DICTIONARY -> lookUp(dictionary, RunLengthCodec.decode(page, count, page.readByte()));
+                LongVector.of(DeltaCodec.decode(page, count, chunk.type() == PhysicalType.INT32, numbers.longs(rows)));
+            case DELTA_LENGTH_BYTE_ARRAY ->
+                PlainCodec.decodeDeltaLength(page, count, temporary.longs(rows), strings.ints(rows + 1));
+            case RLE_DICTIONARY -> lookUp(dictionary, page, count, rows, numbers);
             default -> throw in.damaged("it uses the encoding " + encoding);
         };
-        return nulls == null ? present : spread(present, nulls, rows);
+        return nulls == null ? present : spread(present, count, nulls);
     }
 
     private PageHeader readHeader() {
@@ -90,10 +99,13 @@ final class ChunkDecoder {
         }
     }
 
-    private ByteInput readBody(PageHeader header) {
+    /** @param strings lends the page if strings are left where they lie in it */
+    private ByteInput readBody(PageHeader header, Encoding encoding, Scratch strings) {
+        boolean isKept = encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY
+                || (encoding == Encoding.PLAIN && PlainCodec.leavesInPage(chunk.type()));
         int size = header.getUncompressed_page_size();
         int start = in.skip(header.getCompressed_page_size());
-        byte[] body = new byte[size + BitPacking.PADDING];
+        byte[] body = (isKept ? strings : temporary).atLeastBytes(size + BitPacking.PADDING);
         if (chunk.compressed()) {
             Compression.decompress(in.array(), start, header.getCompressed_page_size(), body, size);
         } else {
@@ -111,51 +123,58 @@ final class ChunkDecoder {
         return RunLengthCodec.decodeZeros(page, rows);
     }
 
-    private ColumnVector readPlain(ByteInput page, int count) {
+    private ColumnVector readPlain(ByteInput page, int count, int rows, Scratch scratch) {
         return chunk.type().isLong()
-                ? LongVector.of(PlainCodec.decodeLongs(page, count, chunk.type()))
-                : PlainCodec.decodeBytes(page, count, chunk.type());
+                ? LongVector.of(PlainCodec.decodeLongs(page, count, chunk.type(), scratch.longs(rows)))
+                : PlainCodec.decodeBytes(page, count, chunk.type(), scratch.ints(rows + 1), scratch);
     }
 
-    private ColumnVector lookUp(@Nullable ColumnVector dictionary, int[] codes) {
+    private ColumnVector lookUp(
+            @Nullable ColumnVector dictionary, ByteInput page, int count, int rows, Scratch numbers) {
+        int[] codes = (dictionary instanceof BytesVector ? numbers : temporary).ints(rows);
+        RunLengthCodec.decode(page, count, page.readByte(), codes);
         return switch (dictionary) {
             case null -> throw in.damaged("it lacks its dictionary");
-            case LongVector numbers -> numbers.take(codes);
+            case LongVector entries -> LongVector.of(lookUp(entries.values(), codes, count, numbers.longs(rows)));
             case BytesVector entries -> new BytesVector(entries.data(), entries.offsets(), codes, null);
         };
     }
 
-    /** Moves the values, of which there is at least one, apart to make room for the NULL rows. No branch depends on which those are. */
-    private static ColumnVector spread(ColumnVector present, long[] nulls, int rows) {
+    private static long[] lookUp(long[] entries, int[] codes, int count, long[] values) {
+        for (int i = 0; i < count; i++) {
+            values[i] = entries[codes[i]];
+        }
+        return values;
+    }
+
+    /** Moves the first {@code count} values apart, in place, to make room for the NULL rows. No branch depends on which those are. */
+    private static ColumnVector spread(ColumnVector present, int count, long[] nulls) {
         int last = present.size() - 1;
         if (present instanceof LongVector longs) {
-            long[] dense = longs.values();
-            long[] values = new long[rows];
-            for (int row = 0, next = 0; row < rows && next <= last; row++) {
+            long[] values = longs.values();
+            for (int row = last, next = count; row >= 0; row--) {
                 int kept = isPresent(nulls, row);
-                values[row] = dense[next] & -kept;
-                next += kept;
+                next -= kept;
+                values[row] = values[next] & -kept;
             }
             return new LongVector(values, nulls);
         }
         BytesVector bytes = (BytesVector) present;
-        int[] dense = bytes.codes();
-        if (dense != null) {
-            int[] codes = new int[rows];
-            for (int row = 0, next = 0; row < rows && next <= last; row++) {
+        int[] codes = bytes.codes();
+        int[] offsets = bytes.offsets();
+        if (codes != null) {
+            for (int row = last, next = count; row >= 0; row--) {
                 int kept = isPresent(nulls, row);
-                codes[row] = dense[next] & -kept;
-                next += kept;
+                next -= kept;
+                codes[row] = codes[next] & -kept;
             }
-            return new BytesVector(bytes.data(), bytes.offsets(), codes, nulls);
+        } else {
+            for (int row = last, next = count; row >= 0; row--) {
+                offsets[row + 1] = offsets[next];
+                next -= isPresent(nulls, row);
+            }
         }
-        int[] offsets = new int[rows + 1];
-        offsets[0] = bytes.offsets()[0];
-        for (int row = 0, next = 0; row < rows; row++) {
-            next += isPresent(nulls, row);
-            offsets[row + 1] = bytes.offsets()[next];
-        }
-        return new BytesVector(bytes.data(), offsets, null, nulls);
+        return new BytesVector(bytes.data(), offsets, codes, nulls);
     }
 
     private static int isPresent(long[] nulls, int row) {

@@ -49,12 +49,12 @@ final class DeltaCodec {
         }
     }
 
-    static long[] decode(ByteInput in, int count, boolean narrow) {
+    /** Fills the start of {@code values}, and returns it. */
+    static long[] decode(ByteInput in, int count, boolean narrow, long[] values) {
         in.check(
                 in.readVarInt() == BLOCK && in.readVarInt() == MINIBLOCKS && in.readVarInt() == count,
                 "a delta header is wrong");
         byte[] packed = in.array();
-        long[] values = new long[count];
         long value = in.readZigZag();
         values[0] = value;
         for (int at = 1; at < count; ) {

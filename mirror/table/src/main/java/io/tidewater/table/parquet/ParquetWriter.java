@@ -13,6 +13,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.RowPicks;
+import io.tidewater.table.vector.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
  */
 public final class ParquetWriter {
     /** Small, so that a lookup by key decodes little. */
-    public static final int ROW_GROUP_ROWS = 16_384;
+    public static final int ROW_GROUP_ROWS = Scratch.ROWS;
     /** A row group ends with the row that takes its strings past this size. */
     public static final long ROW_GROUP_STRING_BYTES = 16 << 20;
 

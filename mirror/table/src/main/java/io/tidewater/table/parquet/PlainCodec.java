@@ -5,6 +5,7 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Values;
 import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.Scratch;
 import java.util.Arrays;
 
 /** Parquet's {@code PLAIN} for every type, and {@code DELTA_LENGTH_BYTE_ARRAY}, which keeps strings end to end. */
@@ -25,10 +26,10 @@ final class PlainCodec {
         }
     }
 
-    static long[] decodeLongs(ByteInput in, int count, PhysicalType type) {
+    /** Fills the start of {@code values}, and returns it. */
+    static long[] decodeLongs(ByteInput in, int count, PhysicalType type, long[] values) {
         byte[] bytes = in.array();
         int start = in.position();
-        long[] values = new long[count];
         switch (type) {
             case BOOLEAN -> {
                 for (int i = 0; i < count; i++) {
@@ -40,11 +41,12 @@ final class PlainCodec {
                     values[i] = Words.littleInt(bytes, start + i * Integer.BYTES);
                 }
             }
-            case FLOAT ->
-                Arrays.setAll(
-                        values,
-                        i -> Double.doubleToRawLongBits(
-                                Float.intBitsToFloat(Words.littleInt(bytes, start + i * Float.BYTES))));
+            case FLOAT -> {
+                for (int i = 0; i < count; i++) {
+                    values[i] = Double.doubleToRawLongBits(
+                            Float.intBitsToFloat(Words.littleInt(bytes, start + i * Float.BYTES)));
+                }
+            }
             default -> {
                 for (int i = 0; i < count; i++) {
                     values[i] = Words.littleLong(bytes, start + i * Long.BYTES);
@@ -84,15 +86,20 @@ final class PlainCodec {
         return (byte) (first >> 7);
     }
 
-    private static BytesVector decodeFixed(ByteInput in, int count, int width) {
+    /** Whether {@link #decodeBytes} returns the page's own array. */
+    static boolean leavesInPage(PhysicalType type) {
+        return type.width == Values.WIDE_BYTES;
+    }
+
+    private static BytesVector decodeFixed(ByteInput in, int count, PhysicalType type, int[] offsets, Scratch scratch) {
+        int width = type.width;
         byte[] stored = in.array();
         int start = in.skip(count * width);
-        int[] offsets = new int[count + 1];
-        if (width == Values.WIDE_BYTES) {
+        if (leavesInPage(type)) {
             Arrays.setAll(offsets, i -> start + i * width);
             return new BytesVector(stored, offsets, null, null);
         }
-        byte[] data = new byte[count * Values.WIDE_BYTES];
+        byte[] data = scratch.atLeastBytes(count * Values.WIDE_BYTES);
         Arrays.setAll(offsets, i -> i * Values.WIDE_BYTES);
         for (int i = 0; i < count; i++) {
             Arrays.fill(data, offsets[i], offsets[i + 1] - width, signOf(stored[start + i * width]));
@@ -101,12 +108,13 @@ final class PlainCodec {
         return new BytesVector(data, offsets, null, null);
     }
 
-    static BytesVector decodeBytes(ByteInput in, int count, PhysicalType type) {
+    /** Only the first {@code count} rows of the result mean anything. */
+    static BytesVector decodeBytes(ByteInput in, int count, PhysicalType type, int[] offsets, Scratch scratch) {
         if (type != PhysicalType.BYTE_ARRAY) {
-            return decodeFixed(in, count, type.width);
+            return decodeFixed(in, count, type, offsets, scratch);
         }
-        int[] offsets = new int[count + 1];
-        byte[] data = new byte[in.remaining() - count * Integer.BYTES];
+        offsets[0] = 0;
+        byte[] data = scratch.atLeastBytes(in.remaining() - count * Integer.BYTES);
         for (int i = 0; i < count; i++) {
             int length = in.readInt();
             System.arraycopy(in.array(), in.skip(length), data, offsets[i], length);
@@ -126,9 +134,9 @@ final class PlainCodec {
         out.write(flat.data(), offsets[0], offsets[lengths.length] - offsets[0]);
     }
 
-    static BytesVector decodeDeltaLength(ByteInput in, int count) {
-        long[] lengths = DeltaCodec.decode(in, count, true);
-        int[] offsets = new int[count + 1];
+    /** @param room for the lengths, while it works */
+    static BytesVector decodeDeltaLength(ByteInput in, int count, long[] room, int[] offsets) {
+        long[] lengths = DeltaCodec.decode(in, count, true, room);
         offsets[0] = in.position();
         for (int i = 0; i < count; i++) {
             offsets[i + 1] = offsets[i] + (int) lengths[i];

@@ -10,6 +10,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.Scratch;
 import io.tidewater.table.vector.VectorBuilder;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,16 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
 
     /** Reads exactly the column's chunk, or nothing if there is none, and verifies its checksum. */
     public ColumnVector read(ByteSource source, Column column) {
+        return read(source, column, Scratch.NONE, Scratch.NONE);
+    }
+
+    /**
+     * The same into borrowed arrays. NULLs and a dictionary's entries are never borrowed.
+     *
+     * @param numbers lends those for longs and for a dictionary's codes
+     * @param strings lends those for byte strings without a dictionary
+     */
+    public ColumnVector read(ByteSource source, Column column, Scratch numbers, Scratch strings) {
         ColumnChunk chunk = chunk(column.id());
         if (chunk == null) {
             return former(column)
@@ -63,7 +74,7 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
                     .orElseGet(() -> ColumnVector.repeat(
                             column.type(), column.initialDefault().orElse(null), rows));
         }
-        return ChunkDecoder.decode(chunk, source.read(chunk.offset(), chunk.length()), rows, column);
+        return ChunkDecoder.decode(chunk, source, rows, column, numbers, strings);
     }
 
     private Optional<FormerColumn> former(Column column) {
@@ -91,9 +102,7 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
     /** About the heap that the column's strings take once read. It reads the chunk, and decodes nothing. */
     public long decodedBytes(ByteSource source, Column column) {
         ColumnChunk chunk = chunkFor(column);
-        return chunk == null || column.type().isLong()
-                ? 0
-                : ChunkDecoder.pageBytes(chunk, source.read(chunk.offset(), chunk.length()), column);
+        return chunk == null || column.type().isLong() ? 0 : ChunkDecoder.pageBytes(chunk, source, column);
     }
 
     /** Those of the columns that the file has. */

@@ -66,8 +66,7 @@ final class RunLengthCodec {
         }
     }
 
-    static int[] decode(ByteInput in, int count, int width) {
-        int[] values = new int[count];
+    static void decode(ByteInput in, int count, int width, int[] values) {
         for (int at = 0; at < count; ) {
             int header = in.readVarInt();
             int length = header >>> 1;
@@ -83,7 +82,6 @@ final class RunLengthCodec {
                 at += literals;
             }
         }
-        return values;
     }
 
     /** Decodes values of one bit, and returns as {@link Bits} which of them are 0. */
