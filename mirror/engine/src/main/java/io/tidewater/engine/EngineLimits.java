@@ -72,10 +72,7 @@ public record EngineLimits(
         long affordable = memory / MEMORY_FOR_EACH_THREAD;
         OptionalLong chosen = context.get(Settings.QUERY_HEAVY_THREADS);
         int threads = Math.clamp(chosen.orElse(Math.min(cores / 4, affordable)), 1, 1024);
-        // An eighth of the cores stays free, so that whatever wakes up finds one.
-        long most = chosen.isEmpty() && SpareThreads.arePossible()
-                ? Math.min(cores - Math.ceilDiv(cores, 8), affordable)
-                : 0;
+        long most = chosen.isEmpty() ? Math.min(cores, affordable) : 0;
         return new EngineLimits(
                 // More than the cores, because some of them will be waiting for the store.
                 Math.max(8, 2 * cores),

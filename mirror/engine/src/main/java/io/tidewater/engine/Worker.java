@@ -61,7 +61,7 @@ public final class Worker {
         quick = other.join();
         paused = new PausedResults(heavy, limits.heavyBytes());
         admission = new Admission(limits, new MemoryGuard(limits.workerBytes(), true));
-        var _ = new SpareThreads(limits.spareThreads(), heavy::newShift, admission::isHeavyLaneIdle, quickAnswers::get);
+        var _ = new SpareThreads(limits.spareThreads(), heavy::newShift, quickAnswers::get);
         memory = new WorkerMemory(limits.workerBytes());
     }
 
