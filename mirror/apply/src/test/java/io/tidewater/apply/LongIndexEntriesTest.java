@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
 import io.tidewater.table.RowDigest;
-import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.row.Operation;
@@ -57,14 +56,7 @@ class LongIndexEntriesTest {
         IntStream.range(0, 8).forEach(_ -> insert(90, 40_000));
         TableIndex index = build();
 
-        List<RowBlock> pages = index.runs().values().stream()
-                .flatMap(run -> run.parts().stream())
-                .flatMap(part ->
-                        IndexPages.pages(part, IndexPages.directoryOf(part).read(mirror.clock, mirror.objects))
-                                .stream())
-                .map(page -> IndexPages.read(
-                        page, mirror.objects.get(page.object()).orElseThrow(), page.offset(), DOCS.columns()))
-                .toList();
+        List<RowBlock> pages = mirror.pages(index, IndexRun::parts, DOCS.columns());
         assertThat(pages.stream()
                         .mapToLong(page -> ((BytesVector) page.column(2)).valueBytes(0, page.size()))
                         .max()

@@ -147,10 +147,11 @@ final class TestMirror {
 
     List<RowBlock> pages(List<DataFile> parts, List<Column> columns) {
         return parts.stream()
-                .flatMap(part ->
-                        IndexPages.pages(part, IndexPages.directoryOf(part).read(clock, objects)).stream())
-                .map(page -> ParquetReader.open(page, ByteSource.of(clock, objects, page))
-                        .readAll(columns))
+                .flatMap(part -> {
+                    ByteSource bytes = ByteSource.of(clock, objects, part);
+                    return IndexPages.pages(part, bytes).stream()
+                            .map(page -> page.open(bytes).readAll(columns));
+                })
                 .toList();
     }
 

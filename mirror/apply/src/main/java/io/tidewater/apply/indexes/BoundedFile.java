@@ -1,14 +1,11 @@
 package io.tidewater.apply.indexes;
 
 import io.tidewater.apply.work.Inputs;
-import io.tidewater.apply.work.Workbench;
-import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Extent;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +15,6 @@ record BoundedFile(
     static BoundedFile of(DataFile file, Column sorted) {
         ColumnStats stats = file.stats(sorted);
         return new BoundedFile(file, stats.min(), stats.nanCount() > 0 ? null : stats.max());
-    }
-
-    /** Makes one request. */
-    static List<BoundedFile> pagesOf(Workbench bench, DataFile part, Column sorted) {
-        return IndexPages.pages(part, IndexPages.directoryOf(part).read(bench.environment(), bench.store())).stream()
-                .map(page -> of(page, sorted))
-                .toList();
     }
 
     Extent extent() {

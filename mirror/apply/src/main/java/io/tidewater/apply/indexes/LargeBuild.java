@@ -171,7 +171,9 @@ final class LargeBuild implements AutoCloseable {
                                 .toList(),
                         part -> {
                             try {
-                                return BoundedFile.pagesOf(bench, part.file(), sorted);
+                                return BoundedPage.allOf(bench, part.file(), sorted).stream()
+                                        .map(BoundedPage::bounds)
+                                        .toList();
                             } catch (MissingFileException | CorruptDataException _) {
                                 return List.of(part);
                             }

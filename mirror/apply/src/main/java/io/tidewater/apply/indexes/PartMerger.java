@@ -51,12 +51,18 @@ final class PartMerger {
 
     record Input(List<DataFile> parts, Adoption adoption) {}
 
-    private record Page(int input, BoundedFile bounds) {}
+    private record Part(int input, BoundedFile bounds) {}
+
+    private record Page(int input, BoundedPage listed) {
+        BoundedFile bounds() {
+            return listed.bounds();
+        }
+    }
 
     /** What one thread merges into parts of its own. */
     private record Section(ValueRange range, List<Page> pages) {
         long bytes() {
-            return pages.stream().mapToLong(page -> page.bounds.bytes()).sum();
+            return pages.stream().mapToLong(page -> page.bounds().bytes()).sum();
         }
 
         boolean hasSmallReads() {
@@ -85,7 +91,7 @@ final class PartMerger {
 
     List<DataFile> merge(ValueRange range, int threads) {
         List<Page> pages = pagesIn(range);
-        long bytes = pages.stream().mapToLong(page -> page.bounds.bytes()).sum();
+        long bytes = pages.stream().mapToLong(page -> page.bounds().bytes()).sum();
         long sectionBytes = Math.max(
                 bench.limits().partBytes(),
                 Math.min(bytes / threads, bench.limits().taskBytes() / 4));
@@ -111,12 +117,12 @@ final class PartMerger {
         for (Section section : sections) {
             if (section.hasSmallReads() && section.bytes() <= room) {
                 room -= section.bytes();
-                section.pages.forEach(page -> wanted.add(page.bounds.extent()));
+                section.pages.forEach(page -> wanted.add(page.bounds().extent()));
             }
         }
-        List<BoundedFile> pages = all.stream()
-                .map(Page::bounds)
-                .filter(page -> wanted.contains(page.extent()))
+        List<BoundedPage> pages = all.stream()
+                .map(Page::listed)
+                .filter(page -> wanted.contains(page.bounds().extent()))
                 .toList();
         return PageStream.fetchAll(bench, pages, MOST_WINDOW_BYTES).stream()
                 .collect(Collectors.toMap(page -> page.bounds().extent(), page -> page));
@@ -135,17 +141,17 @@ final class PartMerger {
 
     /** By input, and in each one's order. */
     private List<Page> pagesIn(ValueRange range) {
-        List<Page> parts = IntStream.range(0, inputs.size())
+        List<Part> parts = IntStream.range(0, inputs.size())
                 .boxed()
                 .flatMap(input -> inputs.get(input).parts.stream()
-                        .map(part -> new Page(input, BoundedFile.of(part, layout.sortColumn()))))
+                        .map(part -> new Part(input, BoundedFile.of(part, layout.sortColumn()))))
                 .filter(part -> range.overlaps(part.bounds, order))
                 .toList();
         return bench
                 .request(
                         parts,
-                        part -> BoundedFile.pagesOf(bench, part.bounds.file(), layout.sortColumn()).stream()
-                                .filter(page -> range.overlaps(page, order))
+                        part -> BoundedPage.allOf(bench, part.bounds.file(), layout.sortColumn()).stream()
+                                .filter(page -> range.overlaps(page.bounds(), order))
                                 .map(page -> new Page(part.input, page))
                                 .toList())
                 .stream()
@@ -155,13 +161,16 @@ final class PartMerger {
 
     /** A value with more than a section's bytes ends its range, and the pages that it fills make sections of their own. */
     private Stream<Section> sections(ValueRange range, List<Page> all, long sectionBytes) {
-        List<Page> pages =
-                all.stream().filter(page -> range.overlaps(page.bounds, order)).toList();
-        Predicate<Page> isLast = page -> filling(page.bounds)
+        List<Page> pages = all.stream()
+                .filter(page -> range.overlaps(page.bounds(), order))
+                .toList();
+        Predicate<Page> isLast = page -> filling(page.bounds())
                 .filter(value -> value.equals(range.through()))
                 .isPresent();
-        List<List<Page>> last =
-                Tiers.within(sectionBytes, pages.stream().filter(isLast).toList(), page -> page.bounds.bytes());
+        List<List<Page>> last = Tiers.within(
+                sectionBytes,
+                pages.stream().filter(isLast).toList(),
+                page -> page.bounds().bytes());
         return last.size() <= 1
                 ? Stream.of(new Section(range, pages))
                 : Stream.concat(Stream.of(pages.stream().filter(isLast.negate()).toList()), last.stream())
@@ -183,16 +192,19 @@ final class PartMerger {
                 byInput,
                 REQUESTS_AT_ONCE,
                 pages -> new Cursor(
-                        pages.stream().allMatch(page -> fetched.containsKey(page.bounds.extent()))
+                        pages.stream()
+                                        .allMatch(page -> fetched.containsKey(
+                                                page.bounds().extent()))
                                 ? pages.stream()
-                                        .map(page -> requireNonNull(fetched.get(page.bounds.extent())))
+                                        .map(page -> requireNonNull(
+                                                fetched.get(page.bounds().extent())))
                                         .iterator()
-                                : new PageStream(bench, Lists.transform(pages, Page::bounds), windowBytes),
+                                : new PageStream(bench, Lists.transform(pages, Page::listed), windowBytes),
                         inputs.get(pages.getFirst().input).adoption,
                         section.range,
                         writer));
         Set<Value> large = new TreeSet<>(order);
-        section.pages.forEach(page -> filling(page.bounds).ifPresent(large::add));
+        section.pages.forEach(page -> filling(page.bounds()).ifPresent(large::add));
         for (Value value : large) {
             mergeWhile(cursors, other -> order.compare(other, value) < 0, writer);
             mergeWhile(cursors, other -> order.compare(other, value) <= 0, writer);

@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.scan.split.Predicate;
-import io.tidewater.table.codec.ByteOutput;
-import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.ByteSource;
-import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.RowGroup;
@@ -120,22 +117,12 @@ public final class ChunkWriter {
         }
     }
 
-    /**
-     * The same for most rows of a page, whose bytes go to the store as they are. So its other columns need not be decoded.
-     *
-     * @throws CorruptDataException if one of them is damaged
-     */
+    /** The same for most rows of a page of one row group, whose bytes go to the store as they are. So its other columns need not be decoded. */
     public void adopt(
             Predicate.Rows source, EncodedFile page, int[] selected, IntToLongFunction written, ChunkStore store) {
         List<RowGroup> groups =
                 FileIndex.read(page.unplaced(), ByteSource.of(page.bytes(), 0)).rowGroups();
-        for (ColumnChunk chunk : groups.getFirst().chunks(layout.columns())) {
-            if (ByteOutput.checksum(page.bytes(), chunk.offset(), chunk.length()) != chunk.checksum()) {
-                throw new CorruptDataException(
-                        "A page in %s is damaged".formatted(page.unplaced().object()));
-            }
-        }
-        StoredPage stored = groups.size() == 1 ? store.put(layout, page).orElse(null) : null;
+        StoredPage stored = store.put(layout, page).orElse(null);
         if (stored == null) {
             add(source, selected, written);
             return;

@@ -3,7 +3,6 @@ package io.tidewater.scan.index;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import io.tidewater.scan.cache.CachedBytes;
@@ -13,7 +12,9 @@ import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.index.IndexPage;
 import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.index.PageDirectory;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
@@ -33,8 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,12 +60,7 @@ public final class IndexReader {
     }
 
     /** A page of one of a run's parts. */
-    public record Page(IndexRun run, DataFile part, PageBounds bounds) {
-        ByteRange range() {
-            int from = Math.toIntExact(bounds.file().offset() - part.offset());
-            return new ByteRange(from, from + bounds.file().length());
-        }
-
+    public record Page(IndexRun run, DataFile part, IndexPage stored, PageBounds bounds) {
         Extent extent() {
             return new Extent(
                     part.object(), bounds.file().offset(), bounds.file().length());
@@ -74,6 +70,13 @@ public final class IndexReader {
     /** What is asked of one run: the pages of these parts that may hold such values of the column that they are sorted by. */
     private record Search(IndexRun run, List<DataFile> parts, Predicate.Within condition) {}
 
+    /** One of a list of files. */
+    private record Numbered(int number, PageBounds bounds) {
+        Numbered other(List<DataFile> files, int wanted) {
+            return wanted == number ? this : new Numbered(wanted, new PageBounds(files.get(wanted)));
+        }
+    }
+
     /** Directories take at most this share of the memory cache's size. */
     private static final int CACHE_SHARE = 32;
 
@@ -82,7 +85,7 @@ public final class IndexReader {
 
     private final Storage storage;
     private final Map<Extent, CachedBytes> parts = new ConcurrentHashMap<>();
-    private final Cache<Extent, Directory> directories;
+    private final Cache<Extent, PageDirectory> directories;
     private final DecodedPages decoded;
 
     public IndexReader(Storage storage) {
@@ -91,7 +94,7 @@ public final class IndexReader {
         directories = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(room)
-                .weigher((Extent _, Directory pages) -> pages.retainedBytes())
+                .weigher((Extent _, PageDirectory pages) -> pages.retainedBytes())
                 .build();
         decoded = new DecodedPages(storage.memory());
     }
@@ -143,14 +146,15 @@ public final class IndexReader {
     }
 
     /** Fetches what a search for one tenant's rows will probably need, unless that is much. */
-    public void fetchTenant(TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant) {
+    public void fetchTenant(
+            TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant, List<Column> wanted) {
         Column sorted = index.sortColumn(table);
         Predicate.Within condition = index.isChild()
                 ? labelled(Set.of(Labels.code(tenant)))
                 : new Predicate.Within(sorted, ValueSet.of(ValueOrder.of(sorted.type()), List.of(tenant)));
         List<Page> pages = pages(runs, condition);
         if (bytesOf(pages) <= PageStream.SMALL_BYTES) {
-            new PageStream(this, pages, List.of(), null, false).fetchAhead();
+            new PageStream(this, pages, IndexPages.entryColumns(wanted), null, false).fetchAhead();
         }
     }
 
@@ -173,12 +177,18 @@ public final class IndexReader {
                 pages,
                 wanted,
                 pages.size() <= MOST_SHARED_PAGES && fitMemory(pages) ? decoded : null,
-                passing || passesCaches(pages));
+                passing || passesCaches(pages, wanted));
     }
 
-    /** Whether they are so many that they would push too much out of the disk cache. */
-    public boolean passesCaches(List<Page> pages) {
-        return bytesOf(pages) > Math.max(PageStream.SMALL_BYTES, storage.disk().capacityBytes() / CACHE_SHARE);
+    /** Whether these columns of them would push too much out of the disk cache. */
+    public boolean passesCaches(List<Page> pages, List<Column> wanted) {
+        long most = Math.max(PageStream.SMALL_BYTES, storage.disk().capacityBytes() / CACHE_SHARE);
+        return bytesOf(pages) > most
+                && pages.stream()
+                                .flatMap(page -> page.stored.ranges(wanted).stream())
+                                .mapToLong(ByteRange::length)
+                                .sum()
+                        > most;
     }
 
     /** Otherwise a decoded page would be evicted before its next reader came. */
@@ -219,10 +229,7 @@ public final class IndexReader {
         List<Search> narrowed = new ArrayList<>();
         for (Search search : searches) {
             List<DataFile> matching = new ArrayList<>();
-            addMatching(
-                    Lists.transform(search.parts, PageBounds::new),
-                    search.condition,
-                    part -> matching.add(part.file()));
+            addMatching(search.parts, search.condition, part -> matching.add(search.parts.get(part)));
             for (DataFile part : matching) {
                 if (!directories.asMap().containsKey(IndexPages.directoryOf(part))) {
                     bytesOf(part).readAhead(part.indexOffset(), part.indexLength());
@@ -233,36 +240,35 @@ public final class IndexReader {
         List<Page> pages = new ArrayList<>();
         for (Search search : narrowed) {
             for (DataFile part : search.parts) {
-                addMatching(directoryOf(part), search.condition, file -> pages.add(new Page(search.run, part, file)));
+                PageDirectory directory = directoryOf(part);
+                List<Integer> numbers = new ArrayList<>();
+                addMatching(directory, search.condition, numbers::add);
+                for (IndexPage page : directory.pages(numbers)) {
+                    pages.add(new Page(search.run, part, page, new PageBounds(page.file())));
+                }
             }
         }
         return pages;
     }
 
     /** Halves the files, which are in the order of the condition's column, until their bounds decide. */
-    private static void addMatching(List<PageBounds> files, Predicate.Within condition, Consumer<PageBounds> matching) {
+    private static void addMatching(List<DataFile> files, Predicate.Within condition, IntConsumer matching) {
         if (!files.isEmpty()) {
-            PageBounds first = files.getFirst();
-            addMatching(files, first, files.size() == 1 ? first : files.getLast(), condition, matching);
+            var first = new Numbered(0, new PageBounds(files.getFirst()));
+            addMatching(files, first, first.other(files, files.size() - 1), condition, matching);
         }
     }
 
     private static void addMatching(
-            List<PageBounds> files,
-            PageBounds first,
-            PageBounds last,
-            Predicate.Within condition,
-            Consumer<PageBounds> matching) {
-        int size = files.size();
-        int half = size / 2;
-        if (size == 1) {
-            if (condition.verdict(first) != Verdict.NONE) {
-                matching.accept(first);
+            List<DataFile> files, Numbered first, Numbered last, Predicate.Within condition, IntConsumer matching) {
+        if (first.number == last.number) {
+            if (condition.verdict(first.bounds) != Verdict.NONE) {
+                matching.accept(first.number);
             }
-        } else if (mayMatch(first, last, condition)) {
-            addMatching(files.subList(0, half), first, half == 1 ? first : files.get(half - 1), condition, matching);
-            addMatching(
-                    files.subList(half, size), half == size - 1 ? last : files.get(half), last, condition, matching);
+        } else if (mayMatch(first.bounds, last.bounds, condition)) {
+            int middle = (first.number + last.number) / 2;
+            addMatching(files, first, first.other(files, middle), condition, matching);
+            addMatching(files, last.other(files, middle + 1), last, condition, matching);
         }
     }
 
@@ -276,12 +282,12 @@ public final class IndexReader {
                 || condition.values().covers(min, max) != Verdict.NONE;
     }
 
-    private List<PageBounds> directoryOf(DataFile part) {
+    private PageDirectory directoryOf(DataFile part) {
         Extent extent = IndexPages.directoryOf(part);
-        Directory pages = directories.getIfPresent(extent);
+        PageDirectory pages = directories.getIfPresent(extent);
         if (pages == null) {
             pages = decoding(
-                    part, () -> new Directory(part, bytesOf(part).read(part.indexOffset(), part.indexLength())));
+                    part, () -> new PageDirectory(part, bytesOf(part).read(part.indexOffset(), part.indexLength())));
             directories.put(extent, pages);
         }
         return pages;

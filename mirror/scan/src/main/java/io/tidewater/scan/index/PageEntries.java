@@ -8,6 +8,7 @@ import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.EncodedFile;
+import io.tidewater.table.parquet.PageSplicer;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
@@ -15,31 +16,35 @@ import io.tidewater.table.vector.ColumnVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a page for one reader. It reads the page only for a column that is not decoded yet. */
 public final class PageEntries implements Predicate.Rows {
     private final IndexReader.Page page;
-    private final Supplier<byte[]> bytes;
+
     private final Supplier<ParquetReader> file;
     private final @Nullable DecodedPages shared;
     private final Map<Integer, DecodedColumn> own = new HashMap<>();
 
     /** @param shared absent if no other reader is likely to need the page */
-    PageEntries(IndexReader.Page page, Supplier<byte[]> source, @Nullable DecodedPages shared) {
+    PageEntries(IndexReader.Page page, ByteSource part, @Nullable DecodedPages shared) {
         this.page = page;
         this.shared = shared;
-        bytes = Suppliers.memoize(source::get);
-        file = Suppliers.memoize(() -> ParquetReader.open(page.bounds().file(), ByteSource.of(bytes.get(), 0)));
+
+        file = Suppliers.memoize(() -> page.stored().open(part));
     }
 
     public IndexReader.Page page() {
         return page;
     }
 
-    public EncodedFile encoded() {
-        return new EncodedFile(bytes.get(), page.bounds().file());
+    /** A page of these columns, made without decoding them. Empty if it has several row groups. */
+    public Optional<EncodedFile> encoded(List<Column> columns) {
+        return Optional.of(file.get())
+                .filter(reader -> reader.index().rowGroups().size() == 1)
+                .map(reader -> PageSplicer.withOnly(page.bounds().file(), reader, columns));
     }
 
     @Override

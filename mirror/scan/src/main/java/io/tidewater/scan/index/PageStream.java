@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Hands out some pages in turn to any number of threads, and fetches ahead of them. Neighbouring pages take one request. */
+/** Hands out some pages in turn to any number of threads, and fetches ahead of them. Neighbouring pages share their requests. */
 public final class PageStream {
     /** Up to so much is asked for at once, and ahead of what scans ask for. */
     static final int SMALL_BYTES = 4 << 20;
@@ -23,8 +23,12 @@ public final class PageStream {
     private static final int BYTES_AHEAD = 16 << 20;
     private static final int REQUESTS_AHEAD = 128;
 
-    /** The pages up to one that lie in a range of a part. */
-    private record Stretch(DataFile part, ByteRange range, int endPage) {}
+    /** The pages up to one, and the ranges of their part that hold what is wanted of them. */
+    private record Stretch(DataFile part, List<ByteRange> ranges, int endPage) {
+        long bytes() {
+            return ranges.stream().mapToLong(ByteRange::length).sum();
+        }
+    }
 
     private record Started(Stretch stretch, ByteSource bytes) {}
 
@@ -51,7 +55,7 @@ public final class PageStream {
         this.pages = pages;
         this.shared = shared;
         this.passing = passing;
-        small = IndexReader.bytesOf(pages) <= SMALL_BYTES;
+
         isDecoded =
                 page -> shared != null && wanted.stream().allMatch(column -> shared.get(page.extent(), column) != null);
         for (int first = 0, end = 1; first < pages.size(); first = end++) {
@@ -61,19 +65,24 @@ public final class PageStream {
             }
             waiting.add(new Stretch(
                     start.part(),
-                    new ByteRange(
-                            start.range().from(), pages.get(end - 1).range().to()),
+                    ByteRange.covering(
+                            pages.subList(first, end).stream().flatMap(page -> page.stored().ranges(wanted).stream()),
+                            ByteRange.CHEAP_GAP_BYTES,
+                            MOST_REQUEST_BYTES),
                     end));
         }
+        small = waiting.stream().mapToLong(Stretch::bytes).sum() <= SMALL_BYTES;
     }
 
     @SuppressWarnings("ReferenceEquality") // A run lists each part once.
     private static boolean follows(IndexReader.Page first, IndexReader.Page last, IndexReader.Page page) {
-        int gap = page.range().from() - last.range().to();
+        ByteRange span = page.stored().span();
+        int gap = span.from() - last.stored().span().to();
         return page.part() == first.part()
-                && gap >= 0
-                && gap <= ByteRange.CHEAP_GAP_BYTES
-                && page.range().to() - first.range().from() <= MOST_REQUEST_BYTES;
+                && (span.equals(last.stored().span())
+                        || (gap >= 0
+                                && gap <= ByteRange.CHEAP_GAP_BYTES
+                                && span.to() - first.stored().span().from() <= MOST_REQUEST_BYTES));
     }
 
     /**
@@ -109,21 +118,24 @@ public final class PageStream {
             started.add(new Started(
                     stretch,
                     atHand ? (from, length) -> reader.bytesOf(stretch.part).read(from, length) : start(stretch)));
-            startedBytes += stretch.range.length();
+            startedBytes += stretch.bytes();
             startedPages = stretch.endPage;
         }
     }
 
     private ByteSource start(Stretch stretch) {
         CachedBytes bytes = reader.bytesOf(stretch.part);
-        if (small) {
-            bytes.readSoon(stretch.range.from(), stretch.range.length());
-        } else if (passing) {
-            return bytes.passing(List.of(stretch.range));
-        } else if (stretch.range.length() >= CachedBytes.BLOCK_BYTES) {
-            bytes.readInBulk(stretch.range.from(), stretch.range.length());
-        } else {
-            bytes.readAhead(stretch.range.from(), stretch.range.length());
+        if (passing && !small) {
+            return bytes.passing(stretch.ranges);
+        }
+        for (ByteRange range : stretch.ranges) {
+            if (small) {
+                bytes.readSoon(range.from(), range.length());
+            } else if (range.length() >= CachedBytes.BLOCK_BYTES / 2) {
+                bytes.readInBulk(range.from(), range.length());
+            } else {
+                bytes.readAhead(range.from(), range.length());
+            }
         }
         return bytes;
     }
@@ -136,9 +148,8 @@ public final class PageStream {
         IndexReader.Page page = pages.get(next++);
         Started source = started.element();
         if (next == source.stretch.endPage) {
-            startedBytes -= started.remove().stretch.range.length();
+            startedBytes -= started.remove().stretch.bytes();
         }
-        return new PageEntries(
-                page, () -> source.bytes.read(page.range().from(), page.range().length()), shared);
+        return new PageEntries(page, source.bytes, shared);
     }
 }

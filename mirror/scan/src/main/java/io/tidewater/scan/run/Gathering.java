@@ -27,8 +27,10 @@ import io.tidewater.scan.view.TableCache;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.filter.TopN;
+import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
@@ -153,6 +155,11 @@ public final class Gathering {
         return sought;
     }
 
+    /** What is read of a covering index's pages. */
+    List<Column> entryColumns() {
+        return IndexPages.entryColumns(sought.layout.columns());
+    }
+
     boolean isCovering() {
         return sought.index != null
                 && sought.index
@@ -211,16 +218,15 @@ public final class Gathering {
                 int end = Math.min(count, left.size());
                 RunEntries some = entries().narrowed(bound.filter(), left.subList(0, end));
                 Function<PageEntries, LiveEntries> selector = some.selector();
-                caches.indexReader().stream(some.pages(), sought.layout.columns(), false)
-                        .forEach(page -> {
-                            reading.check();
-                            LiveEntries live = selector.apply(page);
-                            if (live.selected().length > 0) {
-                                bound.offer(page.column(column), live.selected());
-                                live.retain(bound.within(page.column(column), live.selected()));
-                                taken.add(writer, () -> writer.add(page, live.selected(), live::writtenBy));
-                            }
-                        });
+                caches.indexReader().stream(some.pages(), entryColumns(), false).forEach(page -> {
+                    reading.check();
+                    LiveEntries live = selector.apply(page);
+                    if (live.selected().length > 0) {
+                        bound.offer(page.column(column), live.selected());
+                        live.retain(bound.within(page.column(column), live.selected()));
+                        taken.add(writer, () -> writer.add(page, live.selected(), live::writtenBy));
+                    }
+                });
                 left = entries()
                         .narrowed(bound.filter(), left.subList(end, left.size()))
                         .pages();
@@ -302,7 +308,7 @@ public final class Gathering {
         if (!adopts && RunEntries.entriesOf(own) * columns.size() * BYTES_PER_VALUE > taken.limit.bytes) {
             throw new OverLimit();
         }
-        PageStream stream = caches.indexReader().stream(all.pages(), columns, adopts);
+        PageStream stream = caches.indexReader().stream(all.pages(), entryColumns(), adopts);
         Supplier<List<Chunk>> share = () -> {
             var writer = new ChunkWriter(sought.layout, dated);
             Function<PageEntries, LiveEntries> selector = all.selector();
@@ -310,16 +316,18 @@ public final class Gathering {
                 reading.check();
                 LiveEntries live = selector.apply(page);
                 int count = live.selected().length;
-                taken.add(writer, () -> {
-                    if (adopts
-                            && all.isOfOneTenant(page.page())
-                            && count >= Chunk.SETTLED_ROWS
-                            && 2 * count > page.rows()) {
-                        writer.adopt(page, page.encoded(), live.selected(), live::writtenBy, caches.chunkStore());
-                    } else {
-                        writer.add(page, live.selected(), live::writtenBy);
-                    }
-                });
+                Optional<EncodedFile> whole = adopts
+                                && all.isOfOneTenant(page.page())
+                                && count >= Chunk.SETTLED_ROWS
+                                && 2 * count > page.rows()
+                        ? page.encoded(columns)
+                        : Optional.empty();
+                taken.add(
+                        writer,
+                        () -> whole.ifPresentOrElse(
+                                encoded -> writer.adopt(
+                                        page, encoded, live.selected(), live::writtenBy, caches.chunkStore()),
+                                () -> writer.add(page, live.selected(), live::writtenBy)));
             });
             return writer.take();
         };
@@ -347,7 +355,7 @@ public final class Gathering {
     private List<Split.Slice> groupsOf(RunEntries all, Taken taken) {
         var rows = new RowsByFile();
         Function<PageEntries, LiveEntries> selector = all.selector(sought.condition);
-        caches.indexReader().stream(all.pages(), List.of(sought.condition.column()), false)
+        caches.indexReader().stream(all.pages(), IndexPages.entryColumns(List.of(sought.condition.column())), false)
                 .forEach(page -> {
                     reading.check();
                     LiveEntries live = selector.apply(page);

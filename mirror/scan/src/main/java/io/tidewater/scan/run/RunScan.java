@@ -131,7 +131,7 @@ final class RunScan implements TableScan {
 
     @Override
     public boolean sweeps() {
-        return caches.indexReader().passesCaches(entries.pages()) || gathering.awaitsIndex();
+        return caches.indexReader().passesCaches(entries.pages(), gathering.entryColumns()) || gathering.awaitsIndex();
     }
 
     @Override
@@ -149,7 +149,7 @@ final class RunScan implements TableScan {
 
     /** If a page proves damaged, the last cursor reads the files of its run for the rows that have not come yet. */
     private final class PagePass implements Pass {
-        private final PageStream pages = caches.indexReader().stream(entries.pages(), output, false);
+        private final PageStream pages = caches.indexReader().stream(entries.pages(), gathering.entryColumns(), false);
         private final Pass others = rest.get().open();
         private final RowsByFile given = new RowsByFile();
         private final Set<String> damaged = new LinkedHashSet<>();

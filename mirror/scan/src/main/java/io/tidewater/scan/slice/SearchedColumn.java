@@ -191,7 +191,8 @@ final class SearchedColumn {
                         parts.table().schema(),
                         index.definition(),
                         coverage(parts, index).runs(),
-                        tenant);
+                        tenant,
+                        layout.columns());
     }
 
     private Coverage coverage(TableParts parts, TableIndex index) {

@@ -1,7 +1,5 @@
 package io.tidewater.table.index;
 
-import com.google.common.primitives.Ints;
-import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.key.Key;
 import io.tidewater.table.key.KeyRange;
@@ -9,17 +7,20 @@ import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
-import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.state.Extent;
-import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** One part of an index's run: pages, each a small Parquet file that needs no footer, and then their directory. */
+/**
+ * One part of an index's run: pages, each a small Parquet file that needs no footer, and then their {@link PageDirectory}.
+ * Where one value fills several pages, they are stored as {@link Band}s.
+ */
 public final class IndexPages {
     /** The target file that an entry's row is in, by its place among those of the run. */
     public static final Column FILE = new Column(2_000_000_011, "_file", ColumnType.of(ColumnType.Kind.BIGINT), false);
@@ -29,11 +30,23 @@ public final class IndexPages {
     /** The statistics of the bounded columns take the place of a key range. */
     private static final KeyRange NO_KEYS = new KeyRange(new Key(new byte[0]), new Key(new byte[0]));
 
+    /** Fewer take one request, which costs less than one for each column. */
+    private static final int LEAST_BAND_PAGES = 4;
+
+    /** A column then has up to a megabyte. A merge fetches whole bands. */
+    private static final int MOST_BAND_BYTES = 8 << 20;
+
     private final List<Column> bounded;
     private final ByteOutput bytes = new ByteOutput();
     private final List<DataFile> pages = new ArrayList<>();
+    private final SortedMap<Integer, Band> bands = new TreeMap<>();
 
-    /** @param bounded the columns whose statistics the directory gives */
+    /** The last pages, which may yet be joined by more. */
+    private final List<Band.Member> unstored = new ArrayList<>();
+
+    private int size;
+
+    /** @param bounded the columns whose statistics the directory gives. Pages are sorted by the first. */
     public IndexPages(List<Column> bounded) {
         this.bounded = List.copyOf(bounded);
     }
@@ -52,32 +65,9 @@ public final class IndexPages {
         return part.groupBytes() > 0;
     }
 
-    /** The pages that a part's directory lists, each with the statistics of a few columns alone: ask {@link DataFile#has} first, as of a part. */
-    public static List<DataFile> pages(DataFile part, byte[] directory) {
-        return Arrays.stream(starts(part, directory))
-                .mapToObj(start -> page(part, directory, start))
-                .toList();
-    }
-
-    /** Verifies a directory, and gives where it describes each page. */
-    public static int[] starts(DataFile part, byte[] directory) {
-        ByteInput in = ByteInput.ofChecksummed("The directory of an index in " + part.object(), directory);
-        return Ints.toArray(in.readList(() -> {
-            int start = in.position();
-            var _ = DataFile.readFrom(in, part.object());
-            return start;
-        }));
-    }
-
-    public static DataFile page(DataFile part, byte[] directory, int start) {
-        DataFile page = DataFile.readFrom(
-                new ByteInput("The directory of an index", directory, start, directory.length), part.object());
-        return page.at(part.object(), part.offset() + page.offset());
-    }
-
-    /** From bytes in which the page starts at {@code start}. */
-    public static RowBlock read(DataFile page, byte[] bytes, long start, List<Column> columns) {
-        return ParquetReader.open(page, ByteSource.of(bytes, start)).readAll(columns);
+    /** Makes one read. */
+    public static List<IndexPage> pages(DataFile part, ByteSource bytes) {
+        return new PageDirectory(part, bytes.read(part.indexOffset(), part.indexLength())).pages();
     }
 
     public int pageCount() {
@@ -85,28 +75,51 @@ public final class IndexPages {
     }
 
     public int size() {
-        return bytes.size();
+        return size;
     }
 
     public void add(EncodedFile page) {
         DataFile file = page.unplaced();
+        var member = Band.Member.of(page);
+        if (!unstored.isEmpty() && !continuesBand(member)) {
+            store();
+        }
         pages.add(describe(
-                bytes.size(),
+                size,
                 file.length(),
                 file.indexOffset(),
                 file.indexLength(),
                 file.rows(),
                 file.groupBytes(),
                 bounded.stream().map(file::stats).toList()));
-        bytes.write(page.bytes());
+        unstored.add(member);
+        size += file.length();
+    }
+
+    private boolean continuesBand(Band.Member next) {
+        Band.Member first = unstored.getFirst();
+        Column sorted = bounded.getFirst();
+        return size - bytes.size() < MOST_BAND_BYTES
+                && Objects.equals(
+                        first.page().unplaced().stats(sorted).min(),
+                        next.page().unplaced().stats(sorted).max())
+                && first.columnIds().equals(next.columnIds());
+    }
+
+    private void store() {
+        if (unstored.size() >= LEAST_BAND_PAGES) {
+            bands.put(pages.size() - unstored.size(), Band.write(unstored, bytes));
+        } else {
+            unstored.forEach(member -> bytes.write(member.page().bytes()));
+        }
+        unstored.clear();
     }
 
     /** It needs at least one page. */
     public EncodedFile finish() {
-        ByteOutput directory = new ByteOutput();
-        directory.writeList(pages, page -> page.writeWithoutObject(directory));
+        store();
         int start = bytes.size();
-        bytes.write(directory.toChecksummedBytes());
+        bytes.write(PageDirectory.encode(pages, bands));
         List<ColumnStats> values = bounded.stream()
                 .map(column -> pages.stream()
                         .map(page -> page.stats(column))

@@ -9,7 +9,7 @@ import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Replaces one column of a {@linkplain ParquetWriter#finishPage page}, and copies the others' chunks without decoding them. */
+/** Changes the columns of a {@linkplain ParquetWriter#finishPage page}, and copies the chunks that stay without decoding them. */
 public final class PageSplicer {
     private PageSplicer() {}
 
@@ -26,15 +26,34 @@ public final class PageSplicer {
                 chunks.add(ChunkEncoder.write(column, chunk.optional(), buffer, out)
                         .chunk());
             } else {
-                byte[] bytes = reader.source().read(chunk.offset(), chunk.length());
-                new ByteInput("A page in " + page.object(), bytes)
-                        .check(
-                                ByteOutput.checksum(bytes, 0, bytes.length) == chunk.checksum(),
-                                "it fails its checksum");
-                chunks.add(chunk.at(out.size()));
-                out.write(bytes);
+                chunks.add(copy(page, reader, chunk, out));
             }
         }
+        return finish(page, group, chunks, out);
+    }
+
+    /** The page has one row group. */
+    public static EncodedFile withOnly(DataFile page, ParquetReader reader, List<Column> columns) {
+        RowGroup group = reader.index().rowGroups().getFirst();
+        var out = new ByteOutput(page.length());
+        out.write(ParquetWriter.MAGIC);
+        List<ColumnChunk> chunks = new ArrayList<>();
+        for (ColumnChunk chunk : group.chunks(columns)) {
+            chunks.add(copy(page, reader, chunk, out));
+        }
+        return finish(page, group, chunks, out);
+    }
+
+    private static ColumnChunk copy(DataFile page, ParquetReader reader, ColumnChunk chunk, ByteOutput out) {
+        byte[] bytes = reader.source().read(chunk.offset(), chunk.length());
+        new ByteInput("A page in " + page.object(), bytes)
+                .check(ByteOutput.checksum(bytes, 0, bytes.length) == chunk.checksum(), "it fails its checksum");
+        ColumnChunk copy = chunk.at(out.size());
+        out.write(bytes);
+        return copy;
+    }
+
+    private static EncodedFile finish(DataFile page, RowGroup group, List<ColumnChunk> chunks, ByteOutput out) {
         int indexOffset = out.size();
         out.write(new FileIndex(List.of(new RowGroup(0, 0, group.rows(), group.keys(), chunks))).encode());
         return new EncodedFile(

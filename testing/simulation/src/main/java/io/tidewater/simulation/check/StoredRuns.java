@@ -137,8 +137,11 @@ final class StoredRuns {
 
     private List<List<Optional<Value>>> read(List<DataFile> parts, List<Column> columns) {
         return parts.stream()
-                .flatMap(part -> IndexPages.pages(part, stored.read(IndexPages.directoryOf(part))).stream())
-                .flatMap(page -> stored.read(page, columns).stream())
+                .flatMap(part -> {
+                    return IndexPages.pages(part, stored.bytesOf(part)).stream()
+                            .flatMap(page ->
+                                    stored.read(page.file(), columns, () -> page.open(stored.bytesOf(part))).stream());
+                })
                 .toList();
     }
 }

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,13 +127,19 @@ public final class StoredTables {
     }
 
     List<List<Optional<Value>>> read(DataFile file, List<Column> columns) {
+        return read(file, columns, () -> ParquetReader.open(file, bytesOf(file).fetched(0, file.length())));
+    }
+
+    ByteSource bytesOf(DataFile file) {
+        return (offset, length) -> read(new Extent(file.object(), file.offset() + offset, length));
+    }
+
+    List<List<Optional<Value>>> read(DataFile file, List<Column> columns, Supplier<ParquetReader> reader) {
         Decoded known = decoded.get(file);
         if (known == null
                 || known.columns().size() < columns.size()
                 || !known.columns().subList(0, columns.size()).equals(columns)) {
-            RowBlock block = ParquetReader.open(
-                            file, ByteSource.of(read(new Extent(file.object(), file.offset(), file.length())), 0))
-                    .readAll(columns);
+            RowBlock block = reader.get().readAll(columns);
             known = new Decoded(
                     columns,
                     Row.allOf(block.columns(), IntStream.range(0, block.size()).toArray()));

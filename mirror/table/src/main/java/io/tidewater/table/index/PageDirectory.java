@@ -1,0 +1,102 @@
+package io.tidewater.table.index;
+
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Ints;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.parquet.DataFile;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.RandomAccess;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+
+/**
+ * Lists the pages of a part, and then its {@link Band}s. A page has the statistics of a few columns alone: ask
+ * {@link DataFile#has} first, as of a part. Each is decoded when it is asked for, since it then takes seven times the memory,
+ * and a search meets few.
+ */
+public final class PageDirectory extends AbstractList<DataFile> implements RandomAccess {
+    private final DataFile part;
+    private final byte[] bytes;
+    private final int[] pageStarts;
+    private final int[] bandStarts;
+    private final int[] firstPagesOfBands;
+
+    /** Verifies the bytes. */
+    public PageDirectory(DataFile part, byte[] bytes) {
+        this.part = part;
+        this.bytes = bytes;
+        ByteInput in = ByteInput.ofChecksummed("The directory of an index in " + part.object(), bytes);
+        pageStarts = Ints.toArray(in.readList(() -> {
+            int start = in.position();
+            var _ = DataFile.readFrom(in, part.object());
+            return start;
+        }));
+        ImmutableIntArray.Builder firstPages = ImmutableIntArray.builder();
+        ImmutableIntArray.Builder starts = ImmutableIntArray.builder();
+        while (in.remaining() > 0) {
+            firstPages.add(in.readVarInt());
+            starts.add(in.position());
+            var _ = Band.readFrom(in);
+        }
+        firstPagesOfBands = firstPages.build().toArray();
+        bandStarts = starts.build().toArray();
+    }
+
+    /** @param bands by the numbers of their first pages */
+    static byte[] encode(List<DataFile> pages, SortedMap<Integer, Band> bands) {
+        var out = new ByteOutput();
+        out.writeList(pages, page -> page.writeWithoutObject(out));
+        bands.forEach((firstPage, band) -> {
+            out.writeVarLong(firstPage);
+            band.writeTo(out);
+        });
+        return out.toChecksummedBytes();
+    }
+
+    public int retainedBytes() {
+        return 96 + bytes.length + Integer.BYTES * (pageStarts.length + 2 * bandStarts.length);
+    }
+
+    @Override
+    public DataFile get(int number) {
+        DataFile page = DataFile.readFrom(from(pageStarts[number]), part.object());
+        return page.at(part.object(), part.offset() + page.offset());
+    }
+
+    @Override
+    public int size() {
+        return pageStarts.length;
+    }
+
+    public List<IndexPage> pages() {
+        return pages(IntStream.range(0, size()).boxed().toList());
+    }
+
+    /** @param numbers ascending */
+    public List<IndexPage> pages(List<Integer> numbers) {
+        List<IndexPage> pages = new ArrayList<>(numbers.size());
+        Band band = null;
+        int first = -1;
+        for (int number : numbers) {
+            int found = Arrays.binarySearch(firstPagesOfBands, number);
+            int before = found >= 0 ? found : -found - 2;
+            if (before >= 0 && firstPagesOfBands[before] != first) {
+                first = firstPagesOfBands[before];
+                band = Band.readFrom(from(bandStarts[before]));
+            }
+            pages.add(
+                    band != null && number - first < band.pages()
+                            ? new IndexPage(get(number), band, number - first)
+                            : new IndexPage(get(number), part));
+        }
+        return pages;
+    }
+
+    private ByteInput from(int start) {
+        return new ByteInput("The directory of an index", bytes, start, bytes.length);
+    }
+}
