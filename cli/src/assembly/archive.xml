@@ -8,10 +8,14 @@
     <fileSet>
       <directory>${project.build.directory}/lib</directory>
       <outputDirectory>lib</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
       <includes>
         <include>*.md</include>
         <include>LICENSE</include>
@@ -25,6 +29,11 @@
     <file>
       <source>${project.basedir}/../tidewater</source>
       <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>${project.basedir}/src/assembly/tidewater@.service</source>
+      <outputDirectory>systemd</outputDirectory>
+      <fileMode>0644</fileMode>
     </file>
   </files>
 </assembly>
