@@ -1,6 +1,8 @@
 // Names and problems come from users and nodes, so they are only ever set as text.
 const POLL_MS = 1000;
+const LIST_POLL_MS = 5000;
 const HISTORY = 120;
+const MOST_TABLES = 200;
 
 const byId = (id) => document.getElementById(id);
 const number = (value, digits = 0) => value?.toLocaleString("en", { maximumFractionDigits: digits }) ?? "unknown";
@@ -12,21 +14,36 @@ function bytes(value) {
   return `${number(value / 1024 ** power, 1)} ${["B", "KB", "MB", "GB", "TB"][power]}`;
 }
 
-function commitRate(status, previous) {
-  const leader = status.nodes.find((node) => node.leader && "commits_total" in node.gauges);
-  const before = previous?.nodes.find((node) => node.pid === leader?.pid)?.gauges.commits_total;
-  if (!leader || before === undefined) return null;
-  return ((leader.gauges.commits_total - before) * 1000) / (status.receivedAt - previous.receivedAt);
+const time = (ms) => (ms < 1000 ? `${number(ms, ms < 10 ? 1 : 0)} ms` : `${number(ms / 1000, 1)} s`);
+const behind = (seconds) => (seconds == null ? "unknown" : `${number(seconds, 1)} s behind`);
+const sum = (values) => values.reduce((total, value) => total + value, 0);
+const highest = (values) => (values.length ? Math.max(...values) : null);
+
+// The age of a position jumps at the first commit after a quiet time, but lag grows no faster than the clock.
+function appliedLag(status, previous) {
+  const age = highest(gauges(status, "applied_age_seconds"));
+  if (age == null || previous?.appliedLag == null) return age;
+  return Math.min(age, previous.appliedLag + (status.receivedAt - previous.receivedAt) / 1000);
 }
+
+function rate(counter, nodes, status, previous) {
+  const before = (node) => previous?.nodes.find((old) => old.name === node.name && old.pid === node.pid);
+  const growths = nodes.map((node) => node.gauges[counter] - before(node)?.gauges[counter]).filter(Number.isFinite);
+  return growths.length ? (sum(growths) * 1000) / (status.receivedAt - previous.receivedAt) : null;
+}
+
+const leaders = (status) => status.nodes.filter((node) => node.leader);
+const commitRate = (status, previous) => rate("commits_total", leaders(status), status, previous);
+const queryRate = (status, previous) => rate("queries_total", status.nodes, status, previous);
 
 const plots = [
   { title: "Commit rate", read: commitRate, show: (value) => `${number(value)} /s` },
-  { title: "Staleness", read: (status) => status.lag_seconds, show: (value) => `${number(value, 2)} s` },
-  { title: "Rows awaiting apply", read: (status) => status.pending_rows, show: number },
+  { title: "Lag of live views", read: (status) => status.lag_seconds, show: (value) => `${number(value, 2)} s` },
+  { title: "Query rate", read: queryRate, show: (value) => `${number(value)} /s` },
   {
     title: "Query time, p99",
-    read: (status) => Math.max(0, ...gauges(status, "query_p99_seconds")) * 1000,
-    show: (value) => `${number(value)} ms`,
+    read: (status) => highest(gauges(status, "query_p99_seconds")),
+    show: (value) => time(value * 1000),
   },
 ].map((plot) => ({ ...plot, values: [] }));
 
@@ -40,8 +57,8 @@ function card(template, title, value, note) {
 
 function plotCard(plot, status, previous) {
   const value = plot.read(status, previous);
-  plot.values = [...plot.values, value ?? 0].slice(-HISTORY);
-  const peak = Math.max(...plot.values);
+  if (value != null || plot.values.length) plot.values = [...plot.values, value ?? 0].slice(-HISTORY);
+  const peak = Math.max(0, ...plot.values);
   const element = card("plot", plot.title, value == null ? "unknown" : plot.show(value), `peak ${plot.show(peak)}`);
   const points = plot.values.map((each, index) => `${index},${100 - (peak > 0 ? (95 * each) / peak : 0)}`);
   element.querySelector("svg").setAttribute("viewBox", `0 0 ${Math.max(1, points.length - 1)} 101`);
@@ -51,10 +68,15 @@ function plotCard(plot, status, previous) {
 
 const textElement = (tag, text) => Object.assign(document.createElement(tag), { textContent: text });
 
-function fillTable(id, headings, rows) {
+// The columns after the first `labels` hold figures.
+function fillTable(id, labels, headings, rows) {
   const line = (tag, cells) => {
     const row = document.createElement("tr");
-    row.append(...cells.map((cell) => textElement(tag, cell)));
+    for (const [index, content] of cells.entries()) {
+      const cell = row.appendChild(document.createElement(tag));
+      cell.append(content);
+      if (index >= labels) cell.className = "figure";
+    }
     return row;
   };
   byId(id).replaceChildren(line("th", headings), ...rows.map((cells) => line("td", cells)));
@@ -69,50 +91,112 @@ function showHealth(healthy, problems) {
 }
 
 function nodeRow(node) {
-  const state = !node.up ? "down" : !node.serving ? "starting" : node.leader ? "leads" : "serves";
-  const { maintained_shapes: shapes, maintained_bytes: held, maintained_answers_total: answers } = node.gauges;
-  const maintained = shapes ? `${number(shapes)} in ${bytes(held)}, ${number(answers)} answers` : "";
-  return [node.name, state, `${node.host}:${node.port}`, bytes(node.gauges.process_resident_bytes), maintained];
+  const state = textElement(
+    "span",
+    !node.up ? "no answer" : !node.serving ? "not ready" : node.leader ? "leads" : "serves",
+  );
+  state.className = node.serving ? "good" : "bad";
+  const { maintained_shapes: shapes, process_resident_bytes: memory } = node.gauges;
+  return [
+    node.name,
+    state,
+    `${node.host}:${node.port}`,
+    node.up ? bytes(memory) : "",
+    shapes ? `${number(shapes)} queries` : "",
+  ];
 }
 
 function show(status, previous) {
   showHealth(status.healthy, status.problems);
-  const stored = `${number(status.store_objects)} objects, ${bytes(status.store_bytes)}`;
+  const stage = (title, value, position, note) =>
+    card("position", title, value, [`position ${number(position)}`, note].filter(Boolean).join("\n"));
+  const bucket =
+    status.store_bytes != null && `${bytes(status.store_bytes)} in ${number(status.store_objects)} objects`;
+  const known = (value, text) => (value == null ? "unknown" : text);
   byId("positions").replaceChildren(
-    card(
-      "position",
+    stage(
       "Committed in the source",
-      number(status.source_position),
-      `${bytes(status.source_backlog_bytes)} of log held`,
+      known(status.source_backlog_bytes, `${bytes(status.source_backlog_bytes)} of log held`),
+      status.source_position,
     ),
-    card("position", "→ Captured in the store", number(status.captured_position), stored),
-    card("position", "→ Served by live views", number(status.live_position), "target tables and pending changes"),
-    card(
-      "position",
+    stage(
+      "→ Captured in the store",
+      known(status.pending_rows, `${number(status.pending_rows)} rows to apply`),
+      status.captured_position,
+      bucket,
+    ),
+    stage("→ Served by live views", behind(status.lag_seconds), status.live_position),
+    stage(
       "→ Applied to target tables",
-      number(status.applied_position),
-      status.apply_paused ? "paused" : "running",
+      behind(status.appliedLag),
+      status.applied_position,
+      status.apply_paused && "apply is paused",
     ),
   );
   byId("plots").replaceChildren(...plots.map((plot) => plotCard(plot, status, previous)));
-  fillTable("nodes", ["Node", "State", "Address", "Memory", "Maintained queries"], status.nodes.map(nodeRow));
+  fillTable("nodes", 3, ["Node", "State", "Address", "Memory", "Maintains"], status.nodes.map(nodeRow));
 }
 
-async function load(path) {
-  const reply = await fetch(path, { signal: AbortSignal.timeout(5000) });
+function showTables(tables) {
+  const rows = tables
+    .slice(0, MOST_TABLES)
+    .map((table) => [
+      table.schema,
+      table.name,
+      number(table.rows),
+      bytes(table.bytes),
+      table.index_bytes ? bytes(table.index_bytes) : "",
+    ]);
+  fillTable("tables", 2, ["Schema", "Table", "Rows", "Size", "Indexes"], rows);
+  const total = (figure) => sum(tables.map((table) => table[figure]));
+  const cut = tables.length > MOST_TABLES ? ` The largest ${MOST_TABLES} are shown.` : "";
+  return `${number(tables.length)} in all, with ${number(total("rows"))} rows applied in ${bytes(total("bytes"))}, and ${bytes(total("index_bytes"))} of indexes.${cut}`;
+}
+
+function showStatements(statements) {
+  const rows = statements.map((statement) => {
+    const id = `query${statement.queryid}`;
+    const text = Object.assign(document.createElement("details"), { id, open: byId(id)?.open });
+    text.append(textElement("summary", statement.query), textElement("small", `queryid ${statement.queryid}`));
+    return [text, time(statement.work_ms), number(statement.calls), time(statement.mean_ms), number(statement.errors)];
+  });
+  fillTable("statements", 1, ["Statement", "Total work", "Calls", "Mean time", "Errors"], rows);
+  return rows.length
+    ? "Since each query node started. Values and aliases are left out."
+    : "None so far on the query nodes that answer.";
+}
+
+async function load(path, patienceMs) {
+  // A page whose address holds a password may fetch no relative one.
+  const address = Object.assign(new URL(path, location.href), { username: "", password: "" });
+  const reply = await fetch(address, { signal: AbortSignal.timeout(patienceMs) });
   if (!reply.ok) throw new Error(`${path} answered ${reply.status}`);
   return reply.json();
 }
 
-for (let previous; ; await new Promise((wake) => setTimeout(wake, POLL_MS))) {
-  try {
-    const status = { ...(await load("status")), receivedAt: performance.now() };
-    show(status, previous);
-    previous = status;
-    const tables = await load("tables");
-    const rows = tables.map((table) => [table.name, number(table.rows), number(table.files), bytes(table.bytes)]);
-    fillTable("tables", ["Table", "Rows applied", "Files", "Size"], rows);
-  } catch (error) {
-    showHealth(false, [`This node does not answer (${error.message}). Every node serves this page.`]);
+const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+async function watchList(id, showList) {
+  for (; ; await sleep(LIST_POLL_MS)) {
+    const list = await load(id, 30000).catch(() => null);
+    byId(`${id}-note`).textContent = list ? showList(list) : "No query node answers.";
+    byId(id).classList.toggle("stale", !list);
   }
 }
+
+async function watchStatus() {
+  for (let previous; ; await sleep(POLL_MS)) {
+    const status = await load("status", 5000).catch((error) =>
+      showHealth(false, [`This node does not answer (${error.message}). Every node serves this page.`]),
+    );
+    for (const id of ["positions", "plots", "nodes"]) byId(id).classList.toggle("stale", !status);
+    if (status) {
+      status.receivedAt = performance.now();
+      status.appliedLag = appliedLag(status, previous);
+      show(status, previous);
+      previous = status;
+    }
+  }
+}
+
+await Promise.all([watchStatus(), watchList("tables", showTables), watchList("statements", showStatements)]);

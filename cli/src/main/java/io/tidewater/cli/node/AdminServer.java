@@ -23,6 +23,7 @@ import java.net.HttpURLConnection;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -48,12 +49,12 @@ final class AdminServer {
     private final BooleanSupplier isDraining;
     private final Metrics metrics;
     private final PrometheusPage prometheus;
-    private final TableSizes tables;
+    private final MirrorFigures figures;
     private final ClientWaits waits = new ClientWaits(() -> PATIENCE, MOST_WAITING);
 
-    AdminServer(NodeContext context, Supplier<NodeReport> report, BooleanSupplier isDraining, TableSizes tables) {
+    AdminServer(NodeContext context, Supplier<NodeReport> report, BooleanSupplier isDraining, MirrorFigures figures) {
         this.isDraining = isDraining;
-        this.tables = tables;
+        this.figures = figures;
         this.config = context.config();
         this.metrics = context.metrics();
         this.prometheus = new PrometheusPage(metrics, report);
@@ -120,7 +121,8 @@ final class AdminServer {
             case "/health" -> health(report.get(), true);
             case "/metrics" -> Reply.ok(TEXT, prometheus.scrape().getBytes(UTF_8));
             case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
-            case "/tables" -> Reply.ok(JSON, Json.bytes(tables.read()));
+            case "/tables" -> fromQueryNode(figures.tables());
+            case "/statements" -> fromQueryNode(figures.statements());
             case "/" -> resource("status.html", "text/html; charset=utf-8");
             case "/status.css" -> resource("status.css", "text/css; charset=utf-8");
             case "/status.js" -> resource("status.js", "text/javascript; charset=utf-8");
@@ -151,6 +153,12 @@ final class AdminServer {
         // At a 404 HAProxy sends no new connections, and leaves the others open.
         int unready = isDraining.getAsBoolean() ? HttpURLConnection.HTTP_NOT_FOUND : HttpURLConnection.HTTP_UNAVAILABLE;
         return new Reply(report.serving() ? HttpURLConnection.HTTP_OK : unready, TEXT, body.getBytes(UTF_8));
+    }
+
+    private static Reply fromQueryNode(Optional<? extends List<?>> rows) {
+        return rows.map(list -> Reply.ok(JSON, Json.bytes(list)))
+                .orElseGet(() -> new Reply(
+                        HttpURLConnection.HTTP_UNAVAILABLE, TEXT, "No query node answers.\n".getBytes(UTF_8)));
     }
 
     private static Reply resource(String name, String contentType) throws IOException {

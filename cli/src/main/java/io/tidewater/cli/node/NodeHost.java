@@ -72,7 +72,7 @@ public final class NodeHost {
         Threads.onFatalFailure(NodeHost::die);
         var host = new NodeHost(context);
         // Micrometer wants its registries before the first figure.
-        var admin = new AdminServer(context, host::report, host::isDraining, new TableSizes(context.config()));
+        var admin = new AdminServer(context, host::report, host::isDraining, new MirrorFigures(context.config()));
         host.register(context.metrics());
         admin.listen(context);
         NodeFolder.claim(context.self());

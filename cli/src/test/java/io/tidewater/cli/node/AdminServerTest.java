@@ -33,7 +33,7 @@ class AdminServerTest {
         var config = ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of());
         var context = new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM);
         HttpServer server = new AdminServer(
-                        context, () -> new NodeReport(true, false, List.of()), () -> false, new TableSizes(config))
+                        context, () -> new NodeReport(true, false, List.of()), () -> false, new MirrorFigures(config))
                 .listen(context);
         try (var closer = Closer.create()) {
             closer.register(() -> server.stop(0));

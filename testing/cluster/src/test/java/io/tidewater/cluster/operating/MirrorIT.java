@@ -182,7 +182,8 @@ class MirrorIT {
         try (Connection source = cluster.source()) {
             update(source, "CREATE TABLE \"<b>crates</b>\" (id integer PRIMARY KEY)");
             try (Connection applied = cluster.mirrorAfter("applied", source)) {
-                rows(applied, "SELECT 1");
+                rows(applied, "SELECT pg_stat_statements_reset()");
+                rows(applied, "SELECT count(*) AS \"hush\" FROM \"<b>crates</b>\" /* hush */ WHERE id::text = 'hush'");
             }
         }
         List<String> browser = new ArrayList<>(List.of(
@@ -204,9 +205,12 @@ class MirrorIT {
         assertThat(TestCluster.execute(new ProcessBuilder(browser)).succeeded().out())
                 .contains(
                         "<td>store-3</td>",
-                        "<td>&lt;b&gt;crates&lt;/b&gt;</td>",
+                        "<td>public</td><td>&lt;b&gt;crates&lt;/b&gt;</td>",
+                        "SELECT count(*) AS a1 FROM \"&lt;b&gt;crates&lt;/b&gt;\" WHERE id::text = $1",
+                        " s behind",
                         "Commit rate",
-                        "<polyline points=\"0,");
+                        "<polyline points=\"0,")
+                .doesNotContain("hush");
     }
 
     @Test

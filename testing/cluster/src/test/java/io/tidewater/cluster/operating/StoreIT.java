@@ -73,7 +73,7 @@ class StoreIT {
                         cluster.addresses().statusPage().resolve(path).toString())
                 .succeeded()
                 .out();
-        for (String path : List.of("/", "/status", "/report", "/tables", "/metrics")) {
+        for (String path : List.of("/", "/status", "/report", "/tables", "/statements", "/metrics")) {
             assertThat(status.apply(path, "tidewater:wrong")).as(path).isEqualTo("401");
             assertThat(status.apply(path, "tidewater:" + password)).as(path).isEqualTo("200");
         }
