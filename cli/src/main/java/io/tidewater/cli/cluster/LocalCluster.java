@@ -25,18 +25,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A cluster in one folder, with each node a process on this machine. */
 public final class LocalCluster {
     private static final String CONFIG_FILE = "cluster.conf";
     private static final Duration POLL = Duration.ofMillis(200);
-    private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
-    /** `up` waits as long as what the nodes report keeps changing. */
-    private static final Duration UP_STALL = Duration.ofMinutes(3);
-    /** `start` does not wait longer for a node to serve, since it may need others to be started first. */
-    private static final Duration START_PATIENCE = Duration.ofSeconds(20);
+    private static final String SILENT = "Its process runs but does not answer; it may be starting, paused or cut off.";
 
     private final Path dir;
     private final ClusterConfig config;
@@ -148,10 +143,13 @@ public final class LocalCluster {
     }
 
     private ClusterStatus awaitServing(Map<NodeSpec, Process> launched) {
-        Instant shown = Instant.now();
-        var standstill = new Standstill(shown);
+        var progress = new UpProgress(Instant.now());
+        var standstill = new Standstill(Instant.now());
         while (true) {
-            ClusterStatus status = ClusterStatus.collect(config);
+            ClusterStatus status = ClusterStatus.of(ClusterStatus.collect(config).nodes().stream()
+                    .map(node -> withProcess(
+                            node, launched.containsKey(config.node(node.name())) ? NodeStatus.STARTING : SILENT))
+                    .toList());
             if (allServe(status)) {
                 return status;
             }
@@ -159,13 +157,10 @@ public final class LocalCluster {
             requireKnownFormat(status);
             Instant now = Instant.now();
             List<String> problems = status.problems();
-            if (standstill.observe(problems, now).compareTo(UP_STALL) > 0) {
+            if (standstill.observe(problems, now).compareTo(Standstill.LIMIT) > 0) {
                 throw new UserError("The cluster does not come up. " + String.join(" ", problems));
             }
-            if (now.isAfter(shown.plus(PROGRESS_EVERY))) {
-                shown = now;
-                System.err.println("Waiting. " + problems.stream().limit(4).collect(Collectors.joining(" ")));
-            }
+            progress.show(status, now);
             Environment.SYSTEM.sleep(POLL);
         }
     }
@@ -199,18 +194,22 @@ public final class LocalCluster {
             throw new UserError(
                     "%s is already running on %s, started by `tidewater node`.".formatted(name, node.host()));
         }
+        if (!Ports.isOnThisMachine(node)) {
+            throw new UserError(
+                    "%s belongs on %s, which is not this machine. Start it there.".formatted(name, node.host()));
+        }
         return awaitStart(name, processes.launch(config, node, acceptDataLoss));
     }
 
     @CanIgnoreReturnValue
     NodeStatus awaitStart(String name, Process process) {
         NodeSpec node = config.node(name);
-        Instant started = Instant.now();
+        var wait = new StartWait(Instant.now());
         while (true) {
             Environment.SYSTEM.sleep(POLL);
             requireAlive(node, process);
             NodeStatus status = new AdminClient(config).ask(node).join();
-            if (status.serving() || Instant.now().isAfter(started.plus(status.up() ? START_PATIENCE : UP_STALL))) {
+            if (wait.isOver(status, Instant.now())) {
                 return status;
             }
         }
@@ -248,22 +247,18 @@ public final class LocalCluster {
 
     /** Like {@link ClusterStatus#collect}, with the process ids of nodes that run but do not answer. */
     public ClusterStatus status() {
-        ClusterStatus status = ClusterStatus.collect(config);
-        if (status.nodes().stream().allMatch(NodeStatus::up)) {
-            return status;
-        }
-        Map<String, ProcessHandle> running = processes.running();
-        return ClusterStatus.of(status.nodes().stream()
-                .map(node -> {
-                    ProcessHandle process = running.get(node.name());
-                    return node.up() || process == null
-                            ? node
-                            : NodeStatus.silent(
-                                    config.node(node.name()),
-                                    process.pid(),
-                                    "Its process runs but does not answer; it may be starting, paused or cut off.");
-                })
+        return ClusterStatus.of(ClusterStatus.collect(config).nodes().stream()
+                .map(node -> withProcess(node, SILENT))
                 .toList());
+    }
+
+    /** A node that has a process is not down, though it does not answer. */
+    private NodeStatus withProcess(NodeStatus node, String whySilent) {
+        return node.up()
+                ? node
+                : process(node.name())
+                        .map(process -> NodeStatus.silent(config.node(node.name()), process.pid(), whySilent))
+                        .orElse(node);
     }
 
     private void requireAlive(NodeSpec node, Process process) {

@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
 
 /** For how long a cluster's problems have stayed the same. Other figures show progress, but time and PostgreSQL's log grow without any. */
 final class Standstill {
+    /** Commands wait as long as what the nodes report keeps changing, and then for this long. */
+    static final Duration LIMIT = Duration.ofMinutes(3);
+
     private static final Pattern GROWING =
             Pattern.compile("\\d+ s\\b|[\\d.]+ [kMG]B (more )?of log|\\d+% of the bound");
 

@@ -8,13 +8,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "start",
-        description = "Starts one node that is down, whether its data is intact, old, empty or gone.",
+        description =
+                "Starts one node that is down, whether its data is intact, old, empty or gone. Returns when it serves, or has named the same obstacle for 20 s.",
         footer = {"%nExample:", "  tidewater start store-2"})
 public final class StartCommand implements Runnable {
     @Mixin
     DirOption folder = new DirOption();
 
-    @Parameters(paramLabel = "NODE")
+    @Parameters(paramLabel = "NODE", description = "Its name in the cluster's file, such as query-1.")
     String name = "";
 
     /** Passed on to {@link NodeCommand#acceptDataLoss}, which says why it is off and when to give it. */

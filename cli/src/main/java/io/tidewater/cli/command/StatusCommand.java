@@ -53,9 +53,12 @@ public final class StatusCommand implements Callable<Integer> {
                 shown("%.1f", status.lagSeconds()),
                 shown("%,d", status.sourceBacklogBytes()),
                 shown("%,d", status.pendingRows()));
-        System.out.printf(
-                "Store     %s objects, %s bytes%n%n",
-                shown("%,d", status.storeObjects()), shown("%,d", status.storeBytes()));
+        if (status.storeBytes() != null) {
+            System.out.printf(
+                    "Store     %s objects, %s bytes%n",
+                    shown("%,d", status.storeObjects()), shown("%,d", status.storeBytes()));
+        }
+        System.out.println();
         for (NodeStatus node : status.nodes()) {
             System.out.printf(
                     "%-10s %-9s %s:%d%s%n",
@@ -69,7 +72,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static String state(NodeStatus node) {
         if (!node.up()) {
-            return "down";
+            return node.pid() == null ? "down" : "silent";
         }
         if (!node.serving()) {
             return "starting";

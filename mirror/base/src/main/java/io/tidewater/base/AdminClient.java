@@ -66,7 +66,8 @@ public final class AdminClient {
                         null,
                         failure.getCause() instanceof HttpTimeoutException
                                 ? "It does not answer; it may be paused or cut off."
-                                : "It is down. Start it with `tidewater start %s`.".formatted(node.name())));
+                                : "It is down. Start its service, or run `tidewater start %s` on its host."
+                                        .formatted(node.name())));
     }
 
     private HttpClient http() {

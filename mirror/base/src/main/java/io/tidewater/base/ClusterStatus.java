@@ -38,6 +38,8 @@ public record ClusterStatus(
             boolean serving,
             Map<String, Number> gauges,
             @JsonIgnore List<String> problems) {
+        /** Begins each problem that needs nothing but time. */
+        public static final String STARTING = "It is starting.";
 
         public static NodeStatus of(NodeSpec node, NodeReport report) {
             Number pid = report.gauges().get(Gauges.PID);
@@ -52,7 +54,7 @@ public record ClusterStatus(
                     report.leader(),
                     report.serving(),
                     report.gauges(),
-                    report.problems().isEmpty() && !report.serving() ? List.of("It is starting.") : report.problems());
+                    report.problems().isEmpty() && !report.serving() ? List.of(STARTING) : report.problems());
         }
 
         /** A node that does not answer, and whose process may or may not exist. */

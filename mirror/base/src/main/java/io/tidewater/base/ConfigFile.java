@@ -94,7 +94,11 @@ public final class ConfigFile {
     private static Path draft(Path file, ClusterConfig config) throws IOException {
         Path folder = folder(file);
         List<String> lines = new ArrayList<>(
-                List.of("# A Tidewater cluster. This file holds passwords.", ID + " = " + config.id(), ""));
+                List.of(
+                        "# A Tidewater cluster. This file holds passwords.",
+                        ID + " = " + config.id(),
+                        "",
+                        "# node.NAME = ROLE HOST:PORT FOLDER. A node uses four ports from PORT. A relative folder lies beside this file."));
         for (NodeSpec node : config.nodes()) {
             Path data = node.dataDir().startsWith(folder) ? folder.relativize(node.dataDir()) : node.dataDir();
             lines.add("%s%s = %s %s %s".formatted(NODE, node.name(), node.role(), node.address(), data));
@@ -140,7 +144,10 @@ public final class ConfigFile {
         try {
             return Files.readString(file).replace("\uFEFF", "");
         } catch (NoSuchFileException e) {
-            throw new UserError("There is no cluster file %s. `tidewater up` writes one.".formatted(file), e);
+            throw new UserError(
+                    "There is no cluster file %s. Give --dir the folder of your cluster, or make one with `tidewater up`."
+                            .formatted(file),
+                    e);
         } catch (CharacterCodingException e) {
             throw new UserError("%s is not UTF-8 text. Save it as UTF-8.".formatted(file), e);
         } catch (IOException e) {

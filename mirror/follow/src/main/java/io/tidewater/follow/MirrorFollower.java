@@ -2,6 +2,7 @@ package io.tidewater.follow;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -334,7 +335,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         storage.diskProblem().ifPresent(problems::add);
         Optional<Timeline> timeline = follower.timeline();
         if (timeline.isEmpty() && problems.isEmpty()) {
-            problems.add("It is loading the mirror's logs from the store.");
+            problems.add(NodeStatus.STARTING + " It is loading the mirror's logs from the store.");
         }
         boolean current = reads.hearsStore(Database.LIVE);
         if (agreeing.isPresent()) {
@@ -367,10 +368,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         metrics.watch(
                 Gauges.LIVE_POSITION, live, snapshot -> snapshot.position().value());
         metrics.watch("unreadable_tables", live, MirrorSnapshot::unreadableTables);
-        metrics.watch(
-                Gauges.LAG_SECONDS,
-                () -> live.get().filter(snapshot -> snapshot.freshAsOf().getEpochSecond() > 0),
-                snapshot -> Math.max(0, reads.staleness(snapshot).toMillis() / 1e3));
+        Map.of(Gauges.LAG_SECONDS, Database.LIVE, "applied_age_seconds", Database.APPLIED)
+                .forEach((gauge, database) -> metrics.watch(
+                        gauge,
+                        () -> follower.confirmed(database)
+                                .filter(snapshot -> snapshot.freshAsOf().getEpochSecond() > 0),
+                        snapshot -> Math.max(0, reads.staleness(snapshot).toMillis() / 1e3)));
         Storage storage = follower.storage();
         metrics.watch("memory_cache_bytes", storage.memory()::usedBytes);
         metrics.watch("memory_cache_loads_total", storage.memory()::loads);

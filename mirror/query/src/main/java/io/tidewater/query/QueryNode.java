@@ -154,7 +154,8 @@ public final class QueryNode implements Node {
         NodeReport report = DescriptionWait.report(config, mirror);
         List<String> problems = Stream.concat(report.problems().stream(), shapes.problems().stream())
                 .toList();
-        return new NodeReport(report.serving() && !warmUp.holdsClientsBack(), report.leader(), problems);
+        return new NodeReport(
+                report.serving() && users.hasLooked() && !warmUp.holdsClientsBack(), report.leader(), problems);
     }
 
     @Override

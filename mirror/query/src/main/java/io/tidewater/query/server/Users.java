@@ -118,6 +118,11 @@ public final class Users {
         return looks.get();
     }
 
+    /** Until then only the owner could log in. */
+    public boolean hasLooked() {
+        return looks() > 0;
+    }
+
     /** Looks for changes to the users. */
     public void refresh() {
         // Counted from the request, since a slow reply says nothing of the time in between.

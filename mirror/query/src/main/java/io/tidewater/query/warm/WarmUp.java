@@ -38,7 +38,6 @@ public final class WarmUp implements AutoCloseable {
     private static final int GREETING = 0x81;
     private static final int PEERS_ASKED = 3;
 
-    /** With the start of the process, that is within what {@code tidewater start} waits for. */
     private static final Duration LIMIT = Duration.ofSeconds(15);
 
     /** One alone would spend the time waiting for the store and for shapes. */

@@ -133,7 +133,6 @@ class AgreementIT {
         }
 
         cluster.run("start", "query-2").succeeded();
-        cluster.local().up(); // On a busy machine, start returns before the node serves.
 
         assertThat(read("query-2")).containsExactly("7|" + POSITION);
         assertThat(cluster.reports())
