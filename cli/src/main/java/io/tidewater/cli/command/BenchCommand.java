@@ -53,7 +53,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "bench",
         description =
-                "Runs Kestrel's peak under 200 dashboards, checks the answers, and prints the figures. Exits 1 if a gate is missed.",
+                "Runs a freight company's peak traffic and dashboards, checks the answers, and prints the figures. Exits 1 if a gate is missed.",
         footer = {
             "%nExamples:",
             "  tidewater bench --rate 500 --analysts 10 --start-rows 1M --warm-up 10s --duration 1m",
@@ -231,7 +231,8 @@ public final class BenchCommand implements Callable<Integer> {
                 historyTimeout,
                 drivers,
                 Optional.ofNullable(timeline),
-                portal);
+                portal,
+                hasPortal());
         Report report = Run.execute(benched, workload, scenario, options);
         report.print(System.out);
         return report.passed() ? 0 : 1;

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param training queries with other parameters, before any traffic
  * @param drivers the machines that drive the analysts, if this one does not
  * @param timelineFile gets one line of figures for each second
+ * @param checksPortal whether a PostgreSQL of this machine is asked the portal's sampled queries again
  */
 public record RunOptions(
         Duration training,
@@ -23,8 +24,18 @@ public record RunOptions(
         Duration historyTimeout,
         List<InetSocketAddress> drivers,
         Optional<Path> timelineFile,
-        Optional<PortalOptions> portal) {
-    /** Dashboards alone, from the first moment. */
-    public static final RunOptions PLAIN = new RunOptions(
-            Duration.ZERO, Duration.ZERO, Set.of(), Duration.ZERO, List.of(), Optional.empty(), Optional.empty());
+        Optional<PortalOptions> portal,
+        boolean checksPortal) {
+    /** Dashboards and the portal from the first moment, on a machine that may have no PostgreSQL. */
+    public static RunOptions untrained(PortalOptions portal) {
+        return new RunOptions(
+                Duration.ZERO,
+                Duration.ZERO,
+                Set.of(),
+                Duration.ZERO,
+                List.of(),
+                Optional.empty(),
+                Optional.of(portal),
+                false);
+    }
 }

@@ -98,14 +98,20 @@ public record PortalFigures(
     }
 
     String summary() {
-        return "portal %,d/s, p50 %,.1f, p99 %,.0f ms %s; p90 of the largest %,.0f, of analysts %,.0f"
-                .formatted(
-                        tenants.answeredPerSecond,
-                        tenants.waitMs.p50(),
-                        tenants.waitMs.p99(),
-                        tenants.failures,
-                        hundredLargest.waitMs.p90(),
-                        analysts.waitMs.p90());
+        if (tenants.queries + hundredLargest.queries + analysts.queries == 0) {
+            return "portal: no query has ended";
+        }
+        return "portal %,.1f pages/s, %,d queries/s; waits p50 %,.1f ms, p99 %,.0f ms"
+                        .formatted(
+                                (double) tenants.answeredPerSecond / Visitors.PANELS,
+                                tenants.answeredPerSecond,
+                                tenants.waitMs.p50(),
+                                tenants.waitMs.p99())
+                + (tenants.failures.isEmpty() ? "" : "; failed " + tenants.failures)
+                + (hundredLargest.queries == 0
+                        ? ""
+                        : "; largest tenants' p90 %,.0f ms".formatted(hundredLargest.waitMs.p90()))
+                + (analysts.queries == 0 ? "" : "; analysts' p90 %,.0f ms".formatted(analysts.waitMs.p90()));
     }
 
     @Override

@@ -25,7 +25,7 @@ public final class Visitors {
     /** A query that takes longer, or fails, counts as taking this long. */
     public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    private static final int PANELS = 9;
+    static final int PANELS = 9;
     private static final double NOVEL_PANELS = 0.02;
     private static final double NOVEL_ANALYSES = 0.07;
     private static final double VIEWERS_BY_SIZE = 0.05;

@@ -13,11 +13,18 @@ class ArchiveIT {
         var shell = new ProcessBuilder(
                 "bash",
                 "-c",
-                "tar xzf \"$0\"/cli/target/tidewater-*.tar.gz && tidewater-*/tidewater demo --duration 5s",
+                "tar xzf \"$0\"/cli/target/tidewater-*.tar.gz && ls tidewater-*/systemd && tidewater-*/tidewater demo --duration 5s",
                 TestCluster.ROOT.toString());
         assertThat(TestCluster.execute(shell.directory(dir.toFile()))
                         .succeeded()
                         .out())
-                .contains("/tidewater' env --dir", "Status page: http://", "The mirror equals the source");
+                .contains(
+                        "tidewater@.service",
+                        "nodes serve; waiting for",
+                        "pages/s",
+                        "WHERE customer_id = 7",
+                        "/tidewater' env --dir",
+                        "Status page: http://",
+                        "The mirror equals the source");
     }
 }
