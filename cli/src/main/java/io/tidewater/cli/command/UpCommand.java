@@ -9,11 +9,17 @@ import io.tidewater.cli.cluster.Preflight;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "up",
         description = "Starts every node that is down, each as its own process, and returns when all serve.",
-        footer = {"%nExample:", "  tidewater up --source-nodes 1 --store-latency none --set apply.interval=2s"})
+        footer = {
+            "%nExamples:",
+            "  tidewater up --source-nodes 1 --store-latency none --set apply.interval=2s",
+            "  tidewater up --source postgresql://me@localhost/shop --store s3://lake/shop",
+            "  tidewater up --source postgresql://me:secret@db.example.com/shop --store s3://lake/shop --no-start"
+        })
 public final class UpCommand implements Runnable {
     private static final int CORES_FOR_TEN_NODES = 8;
 
@@ -23,17 +29,27 @@ public final class UpCommand implements Runnable {
     @Mixin
     ShapeOptions shape = new ShapeOptions();
 
+    @Option(
+            names = "--no-start",
+            description =
+                    "Writes the cluster's file and sets the source up, but starts no node. For a cluster on several hosts.")
+    boolean noStart;
+
     @Override
     public void run() {
         LocalCluster cluster = LocalCluster.prepare(
                 folder.dir,
-                LocalCluster.exists(folder.dir)
+                noStart || LocalCluster.exists(folder.dir)
                         ? shape.plan()
                         : shape.plan().withDefaults(countsForThisMachine(), Map.of()));
         if (PostgresMirror.isUsedBy(cluster.config())) {
             PostgresMirror.recordBound(cluster.config()); // First, since the store may be away.
         }
         Preflight.requireOwnStore(cluster.config());
+        if (noStart) {
+            showHowToDeploy(cluster);
+            return;
+        }
         if (PostgresMirror.isUsedBy(cluster.config())) {
             PostgresMirror.up(cluster);
             ChoiceInForce.require(cluster.config());
@@ -43,6 +59,18 @@ public final class UpCommand implements Runnable {
             cluster.up();
         }
         System.out.printf("All %d nodes serve.%n%s", cluster.config().nodes().size(), howToConnect(cluster));
+    }
+
+    private static void showHowToDeploy(LocalCluster cluster) {
+        System.out.printf("""
+                No node was started. To run them on several hosts:
+                  1. In %s, give each `node.` line its host and first port.
+                  2. Copy that file to /var/lib/tidewater/cluster.conf on each host.
+                  3. Start each node there: systemctl enable --now tidewater@NODE
+                """, cluster.configFile());
+        if (PostgresMirror.isUsedBy(cluster.config())) {
+            System.out.println(PostgresMirror.slotWarning(cluster.config()));
+        }
     }
 
     /** The counts that differ from the usual ones here, for a new cluster. */
