@@ -43,25 +43,26 @@ public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
-            DownCommand.class,
-            StartCommand.class,
-            NodeCommand.class,
-            PauseCommand.class,
-            ResumeCommand.class,
-            IndexCommand.class,
             StatusCommand.class,
             EnvCommand.class,
-            StoreCommand.class,
+            DownCommand.class,
+            UserCommand.class,
+            VerifyCommand.class,
             PostgresCommand.class,
+            StartCommand.class,
+            NodeCommand.class,
             CertificateCommand.class,
+            IndexCommand.class,
+            PauseCommand.class,
+            ResumeCommand.class,
+            ForgetQueryNodesCommand.class,
+            StoreCommand.class,
             BenchCommand.class,
             HistoryCommand.class,
             DriverCommand.class,
             ChaosCommand.class,
-            UserCommand.class,
-            ForgetQueryNodesCommand.class,
-            VerifyCommand.class,
-            VersionCommand.class);
+            VersionCommand.class,
+            CommandLine.HelpCommand.class);
 
     private Main() {}
 
@@ -72,10 +73,7 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((error, _) -> {
-                    System.err.printf(
-                            "%s. See `%s --help`.%n",
-                            error.getMessage(),
-                            error.getCommandLine().getCommandSpec().qualifiedName());
+                    System.err.print(explain(error));
                     return CommandLine.ExitCode.USAGE;
                 })
                 .setExecutionExceptionHandler((error, command, _) -> {
@@ -92,10 +90,28 @@ public final class Main {
                 .usageMessage()
                 .footer(
                         "%nExamples:",
-                        "  tidewater demo                      watch a mirror keep up with Kestrel's traffic",
+                        "  tidewater demo                      watch a mirror serve a freight company's portal",
                         "  tidewater up && eval \"$(tidewater env)\" && psql \"$TIDEWATER_SOURCE_URL\"",
                         "  tidewater up --source postgresql://me@localhost/shop --store s3://lake/shop");
         System.exit(commands.execute(arguments));
+    }
+
+    private static String explain(CommandLine.ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        String cause = error.getMessage() + ".";
+        if (error instanceof CommandLine.UnmatchedArgumentException unmatched
+                && !unmatched.getUnmatched().isEmpty()) {
+            String word = unmatched.getUnmatched().getFirst();
+            if (unmatched.isUnknownOption() || !command.getSubcommands().isEmpty()) {
+                cause = "There is no %s '%s'.".formatted(unmatched.isUnknownOption() ? "option" : "command", word);
+            }
+            if (!unmatched.getSuggestions().isEmpty()) {
+                cause += " Did you mean %s?".formatted(String.join(" or ", unmatched.getSuggestions()));
+            }
+        } else if (!command.getSubcommands().isEmpty()) {
+            return command.getUsageMessage();
+        }
+        return "%s See `%s --help`.%n".formatted(cause, command.getCommandSpec().qualifiedName());
     }
 
     /** Reading the options of every command takes a tenth of a node's start, so a command that is named is read alone. */

@@ -48,7 +48,7 @@ final class GrantOptions {
         }
     }
 
-    @Parameters(index = "0", paramLabel = "NAME")
+    @Parameters(index = "0", paramLabel = "NAME", description = "The user's name.")
     String user = "";
 
     @Parameters(

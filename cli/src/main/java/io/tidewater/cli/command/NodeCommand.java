@@ -15,10 +15,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "node",
-        description = "Runs one node in the foreground, for clusters on several machines.",
+        description = "Runs one node in the foreground, for systemd or another supervisor.",
         footer = {"%nExample:", "  tidewater node query-1 --config .tidewater/cluster.conf"})
 public final class NodeCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "NODE")
+    @Parameters(paramLabel = "NODE", description = "Its name in the cluster's file, such as query-1.")
     String name = "";
 
     @Option(

@@ -24,7 +24,10 @@ public final class PostgresCommand {
     @Command(
             description =
                     "Says what is missing, or what `up --source` would create and alter, and which views, functions and policies it could not serve. Changes nothing.")
-    void check(@Parameters(paramLabel = "URL") String url, @Mixin SetOption given) {
+    void check(
+            @Parameters(paramLabel = "URL", description = "The database, as postgresql://user:password@host:5432/name.")
+                    String url,
+            @Mixin SetOption given) {
         Map<String, String> settings = new HashMap<>(given.values());
         settings.put(Settings.SOURCE_URL.name(), url);
         PostgresMirror.checkWhole(ClusterConfig.generate(List.of(), settings));

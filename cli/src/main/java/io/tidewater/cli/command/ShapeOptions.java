@@ -27,11 +27,14 @@ final class ShapeOptions {
     @Nullable
     Integer sourceNodes;
 
-    @Option(names = "--apply-nodes", paramLabel = "N", description = "Apply nodes (default: 2).")
+    @Option(
+            names = "--apply-nodes",
+            paramLabel = "N",
+            description = "Nodes that write changes into the tables (default: 2).")
     @Nullable
     Integer applyNodes;
 
-    @Option(names = "--query-nodes", paramLabel = "N", description = "Query nodes (default: 2).")
+    @Option(names = "--query-nodes", paramLabel = "N", description = "Nodes that answer SQL (default: 2).")
     @Nullable
     Integer queryNodes;
 
@@ -42,7 +45,7 @@ final class ShapeOptions {
     @Option(
             names = "--store-latency",
             paramLabel = "none|s3",
-            description = "The built-in store's delay (default: s3).")
+            description = "Whether the built-in store answers as slowly as S3 does (default: s3).")
     @Nullable
     String storeLatency;
 

@@ -72,7 +72,7 @@ public final class StoreCommand {
         @Mixin
         ConfigOption cluster = new ConfigOption();
 
-        @Parameters(paramLabel = "NODE")
+        @Parameters(paramLabel = "NODE", description = "A store node, such as store-4.")
         String name = "";
 
         @Option(names = "--cancel", description = "Lets a draining node hold copies again.")

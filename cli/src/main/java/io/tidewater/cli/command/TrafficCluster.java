@@ -21,7 +21,7 @@ final class TrafficCluster {
     @Option(
             names = "--dir",
             paramLabel = "DIR",
-            description = "A cluster without Kestrel's tables, or where to make one (default: .tidewater).")
+            description = "Where to make the cluster, or the folder of an empty one (default: .tidewater).")
     Path dir = Path.of(".tidewater");
 
     @Option(names = "--keep", description = "Leaves a cluster that was made for this run running, with its data.")

@@ -93,7 +93,10 @@ public final class UserCommand {
     }
 
     @Command(description = "Gives a user a new password and catalog token. Open connections stay.")
-    void password(@Parameters(paramLabel = "NAME") String name, @Mixin Password password, @Mixin DirOption folder)
+    void password(
+            @Parameters(paramLabel = "NAME", description = "The user's name.") String name,
+            @Mixin Password password,
+            @Mixin DirOption folder)
             throws IOException {
         ClusterConfig config = folder.open().config();
         var credentials = new Credentials(name, password.get(), Secret.generate());
@@ -120,7 +123,8 @@ public final class UserCommand {
     }
 
     @Command(description = "Removes a user. Open connections can run no more queries.")
-    void remove(@Parameters(paramLabel = "NAME") String name, @Mixin DirOption folder) {
+    void remove(
+            @Parameters(paramLabel = "NAME", description = "The user's name.") String name, @Mixin DirOption folder) {
         access(folder.open().config())
                 .update(list -> list.without(find(list, name).name()));
     }
