@@ -121,7 +121,7 @@ public final class Main {
                         && command.getAnnotation(Command.class).name().equals(arguments[0]))
                 .limit(1)
                 .toList();
-        return named.isEmpty() ? COMMANDS : named;
+        return named.isEmpty() || named.contains(CommandLine.HelpCommand.class) ? COMMANDS : named;
     }
 
     private static <T> CommandLine.ITypeConverter<T> plainly(Function<String, T> parser) {
