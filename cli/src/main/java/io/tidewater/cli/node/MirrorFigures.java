@@ -1,7 +1,7 @@
 package io.tidewater.cli.node;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.cli.cluster.Addresses;
@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,9 +65,8 @@ final class MirrorFigures {
             Suppliers.memoizeWithExpiration(this::readStatements, Duration.ofSeconds(10));
 
     /** Reading the whole catalog is dear. Until the next time, a new name is taken for an alias. */
-    private final LoadingCache<String, @Nullable AliasMask> masks = Caffeine.newBuilder()
-            .expireAfterWrite(Duration.ofMinutes(2))
-            .<String, @Nullable AliasMask>build(this::readMask);
+    private final Cache<String, AliasMask> masks =
+            Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(2)).build();
 
     MirrorFigures(ClusterConfig config) {
         this.config = config;
@@ -97,7 +95,8 @@ final class MirrorFigures {
     }
 
     private Optional<List<StatementCost>> readStatements() {
-        return Optional.ofNullable(masks.get(VOCABULARY))
+        return Optional.ofNullable(masks.getIfPresent(VOCABULARY))
+                .or(this::readMask)
                 .flatMap(mask -> ask(
                         STATEMENTS,
                         row -> new StatementCost(
@@ -109,10 +108,11 @@ final class MirrorFigures {
                                 row.getDouble(6))));
     }
 
-    private @Nullable AliasMask readMask(String sql) {
-        return ask(sql, row -> row.getString(1))
-                .map(words -> new AliasMask(Set.copyOf(words)))
-                .orElse(null);
+    private Optional<AliasMask> readMask() {
+        Optional<AliasMask> mask =
+                ask(VOCABULARY, row -> row.getString(1)).map(words -> new AliasMask(Set.copyOf(words)));
+        mask.ifPresent(read -> masks.put(VOCABULARY, read));
+        return mask;
     }
 
     private <T> Optional<List<T>> ask(String sql, RowReader<T> reader) {
