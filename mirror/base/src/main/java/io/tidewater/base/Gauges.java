@@ -32,6 +32,11 @@ public final class Gauges {
     public static final String WORKER_PID = "worker_process_id";
     /** Query node: how many of its tenants it has yet to load ahead. */
     public static final String TENANTS_TO_LOAD = "tenants_to_load";
+
+    /** A query node's shapes, with those that it is still building. */
+    public static final String SHAPES = "maintained_shapes";
+
+    public static final String SHAPE_BUILDS = "maintained_builds";
     /** Store leader: objects in the bucket. */
     public static final String STORE_OBJECTS = "store_objects";
     /** Store leader: bytes in the bucket, each counted once. */

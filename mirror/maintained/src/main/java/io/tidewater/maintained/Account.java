@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * What a shape costs and what it saves, in nanoseconds of work. Waiting is none, or a slow node would build ever more. Only a
- * {@linkplain Policy#commonGap common} shape may cost more than it saves.
+ * {@linkplain Policy#commonGap common} or {@linkplain #isCostly costly} shape may cost more than it saves.
  */
 final class Account {
     /** After a shape has failed to pay, its query must run for so many times the loss before the next try. */
@@ -22,12 +22,18 @@ final class Account {
     /** A build may take so many times what was paid for it in advance. */
     private static final int BUILD_OVERRUN = 100;
 
+    private static final long COSTLY_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** The runs of a costly shape may be minutes apart, so it can save up what so many are worth. */
+    private static final int COSTLY_RUNS_SAVED = 4;
+
     private static final Duration DEMAND_MEMORY = Duration.ofSeconds(20);
 
     record Figures(long hits, long misses, long upkeepNanos, long plainNanos) {}
 
     private final Policy policy;
     private final Frequency frequency;
+private final boolean sumsAllRows;
     private long hits;
     private long misses;
     private long upkeepNanos;
@@ -53,7 +59,8 @@ final class Account {
     private final RecentCores upkeepCores = new RecentCores(Duration.ofSeconds(20));
 
     /** @param queries counts all that the node has had */
-    Account(Policy policy, LongSupplier queries) {
+    Account(Policy policy, LongSupplier queries, boolean sumsAllRows) {
+this.sumsAllRows = sumsAllRows;
         this.policy = policy;
         frequency = new Frequency(queries);
     }
@@ -66,8 +73,18 @@ final class Account {
         return frequency.gap() <= policy.commonGap();
     }
 
+    /** Whether each scan reads all of the shape's rows, and takes so long that others queue behind it. */
+    synchronized boolean isCostly() {
+        return sumsAllRows && plainNanos >= COSTLY_NANOS;
+    }
+
+    /** Whether the time that it spares its clients counts too. */
+    synchronized boolean mayCostMore() {
+        return isCommon() || isCostly();
+    }
+
     private int worthOfAScan() {
-        return isCommon() ? WORTH_OF_A_COMMON_SCAN : 1;
+        return mayCostMore() ? WORTH_OF_A_COMMON_SCAN : 1;
     }
 
     /** A part of a statement saves nothing if the rest of it is what takes the time. */
@@ -124,7 +141,8 @@ final class Account {
 
     /** DuckDB took this long for a run. Java might have taken less, so it raises only a common shape's savings. */
     synchronized void checked(long nanos) {
-        timed(isCommon() ? nanos : Math.min(nanos, plainNanos));
+// Its threads, and the nodes that a costly run is spread over, do not show in that time.
+if (!isCostly()) { timed(isCommon() ? nanos : Math.min(nanos, plainNanos)); }
     }
 
     private void timed(long nanos) {
@@ -133,8 +151,8 @@ final class Account {
 
     /** Whether running the query has by now cost about what building the shape from so many rows would. */
     synchronized boolean justifies(long rows) {
-        return runs >= policy.minRuns()
-                && paid()
+        return runs >= (isCostly() ? Math.ceilDiv(policy.minRuns(), 4) : policy.minRuns())
+                && paid() * (isCostly() ? WORTH_OF_A_COMMON_SCAN : 1)
                         >= Math.max(
                                 policy.minSpent().toNanos(),
                                 rows * policy.buildPerRow().toNanos());
@@ -149,7 +167,8 @@ final class Account {
     }
 
     private long maxCredit() {
-        return Math.max(policy.credit().toNanos() / WORTH_OF_A_COMMON_SCAN * worthOfAScan(), advance);
+long scans = Math.max(policy.credit().toNanos() / WORTH_OF_A_COMMON_SCAN, isCostly() ? COSTLY_RUNS_SAVED * plainNanos : 0);
+return Math.max(scans * worthOfAScan(), advance);
     }
 
     /** Cheap runs for small keys can start a build for all keys, whose rows may each take far longer than is usual. */

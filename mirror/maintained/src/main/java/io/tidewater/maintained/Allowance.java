@@ -23,5 +23,11 @@ interface Allowance extends Cancellation {
 
     HeldKeys keys();
 
+    /** Whether rows that would take so much heap are better given up for {@link Spans}. */
+    boolean sparesRows(long bytes);
+
+    /** Whether that has clearly ceased to be so. */
+    boolean needsRows(long bytes);
+
     TableRows open(Split split);
 }

@@ -282,7 +282,7 @@ final class BestKeeper implements Keeper {
         draftedBytes = 0;
         reportedBytes = 0;
         Map<Object, Buffer> now = buffers;
-        return (question, _) -> {
+        return (question, _, _) -> {
             List<@Nullable Object[]> rows = new ArrayList<>();
             for (Object key : question.keys()) {
                 Buffer buffer = now.get(key);

@@ -73,14 +73,7 @@ record Bucket(Entries rows, Entries totals, int removals, long first, long last,
     }
 
     Bucket renumbered(IntUnaryOperator groups) {
-        return new Bucket(renumbered(rows, groups), renumbered(totals, groups), removals, first, last);
+        return new Bucket(rows.renumbered(groups), totals.renumbered(groups), removals, first, last);
     }
 
-    private static Entries renumbered(Entries entries, IntUnaryOperator groups) {
-        var result = new Entries(entries.form);
-        for (int entry = 0; entry < entries.size(); entry++) {
-            result.add(entries, entry, groups.applyAsInt(entries.group(entry)));
-        }
-        return result;
-    }
 }

@@ -31,7 +31,9 @@ final class Cells {
         for (int i = 0; i < totals.size(); i++) {
             Shape.Total total = totals.get(i);
             counts[i] = total.filter().equals(Core.TRUE) && isNeverNull.test(total.argument()) ? 0 : ++last;
-            values[i] = total.fold() == Fold.SUM ? ++last : counts[i];
+int added = total.fold().addsFloats() ? FloatLimbs.COUNT : total.fold() == Fold.SUM ? 1 : 0;
+values[i] = added > 0 ? last + 1 : counts[i];
+last += added;
         }
         int sums = last;
         for (int i = 0; i < totals.size(); i++) {
@@ -52,8 +54,9 @@ final class Cells {
      *
      * @param encoded its argument in each row
      * @param absent a bit for each row that adds nothing to it
+     * @param failed gets a bit for each row whose value no cells can hold
      */
-    void fill(long[][] columns, int total, long[] encoded, long[] absent) {
+    void fill(long[][] columns, int total, long[] encoded, long[] absent, long[] failed) {
         Fold fold = totals.get(total).fold();
         if (counts[total] != 0) {
             long[] present = new long[encoded.length];
@@ -62,7 +65,12 @@ final class Cells {
             }
             columns[counts[total] - 1] = present;
         }
-        if (fold != Fold.COUNT && fold != Fold.MAX && Bits.count(absent) == 0) {
+if (fold.addsFloats()) {
+ for (int limb = 0; limb < FloatLimbs.COUNT; limb++) { columns[values[total] - 1 + limb] = new long[encoded.length]; }
+ for (int row = 0; row < encoded.length; row++) {
+   if (!Bits.get(absent, row) && !FloatLimbs.cut(ValueOrder.FLOATS.unrank(encoded[row]), columns, values[total] - 1, row)) { Bits.set(failed, row); }
+ }
+} else if (fold != Fold.COUNT && fold != Fold.MAX && Bits.count(absent) == 0) {
             columns[values[total] - 1] = encoded;
         } else if (fold != Fold.COUNT) {
             long[] column = new long[encoded.length];
@@ -101,8 +109,13 @@ final class Cells {
     }
 
     private long encoded(long[] all, int at, int total) {
+Shape.Total spec = totals.get(total);
+if (spec.fold().addsFloats()) {
+ double sum = FloatLimbs.sum(all, at + values[total]).toFloat(spec.slot().type().is(Kind.FLOAT4));
+ return encode(spec.fold() == Fold.FLOAT_SUM ? sum : sum / (double) all[at + counts[total]], total);
+}
         long cell = all[at + values[total]];
-        return totals.get(total).fold() == Fold.MAX ? ~cell : cell;
+        return spec.fold() == Fold.MAX ? ~cell : cell;
     }
 
     @Nullable

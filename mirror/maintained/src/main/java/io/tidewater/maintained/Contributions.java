@@ -107,7 +107,7 @@ record Contributions(Computed keys, Computed groups, long[] times, long[][] cell
         long[] absent = Bits.allocate(block.size());
         addBits(absent, excluded, null);
         addBits(absent, values.values().nulls(), null);
-        cells.fill(columns, index, values.values().values(), absent);
+        cells.fill(columns, index, values.values().values(), absent, failed);
     }
 
     /** A row with no time is in no window, so it needs no key. */

@@ -1,5 +1,6 @@
 package io.tidewater.maintained;
 
+import java.util.function.IntUnaryOperator;
 import java.util.Arrays;
 
 /**
@@ -130,6 +131,18 @@ final class Entries {
 
     void add(Entries other, int entry, int group) {
         add(other.time(entry), other.count(entry), group, other.data, entry * stride + FIRST_CELL);
+    }
+
+    void addUntimed(Entries other, int entry) {
+        add(0, other.count(entry), other.group(entry), other.data, entry * stride + FIRST_CELL);
+    }
+
+    Entries renumbered(IntUnaryOperator groups) {
+        var result = new Entries(form, size());
+        for (int entry = 0; entry < size(); entry++) {
+            result.add(this, entry, groups.applyAsInt(group(entry)));
+        }
+        return result;
     }
 
     /** An entry for each group that has rows. */

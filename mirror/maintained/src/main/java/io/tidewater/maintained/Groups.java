@@ -1,5 +1,6 @@
 package io.tidewater.maintained;
 
+import static com.google.common.base.Preconditions.checkState;
 import io.tidewater.dialect.value.Footprint;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -7,12 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers the groups of one key. Only the keeper uses it; readers get its array, to which it only ever appends. */
+/** Numbers the groups of one key. Only the keeper adds to it; readers get its array, to which it only ever appends. */
 final class Groups {
     /** Up to so many are searched in turn, which spares most keys an index. */
     private static final int FEW = 8;
 
     private static final int INDEX_ENTRY_BYTES = 64;
+    private static final int UNKNOWN = -1;
     private static final int SHORT_TEXT = 12;
     private static final int WHOLE_NUMBER = SHORT_TEXT + 1;
     private static final long[] NONE = {};
@@ -46,20 +48,28 @@ final class Groups {
         return rollup == null ? null : rollup.view();
     }
 
-    int number(@Nullable Object tuple) {
-        if (size <= FEW) {
-            for (int i = 0; i < size; i++) {
-                if (Objects.equals(tuples[i], tuple)) {
-                    return i;
-                }
-            }
-        } else {
-            int found = index(tuple, size);
-            if (found < size) {
-                return found;
+    synchronized int number(@Nullable Object tuple) {
+        int found = find(tuple, size);
+        return found < size ? found : add(tuple);
+    }
+
+    /** For any thread: the number of a tuple that has one. */
+    synchronized int known(@Nullable Object tuple) {
+        int found = find(tuple, UNKNOWN);
+        checkState(found != UNKNOWN, "a row's group has no number");
+        return found;
+    }
+
+    private int find(@Nullable Object tuple, int ifNew) {
+        if (size > FEW) {
+            return index(tuple, ifNew);
+        }
+        for (int i = 0; i < size; i++) {
+            if (Objects.equals(tuples[i], tuple)) {
+                return i;
             }
         }
-        return add(tuple);
+        return ifNew;
     }
 
     private int add(@Nullable Object tuple) {
@@ -101,7 +111,7 @@ final class Groups {
             }
         }
         others = others == null ? new HashMap<>() : others;
-        return Objects.requireNonNullElse(others.putIfAbsent(tuple, ifNew), ifNew);
+        return Objects.requireNonNullElse(ifNew == UNKNOWN ? others.get(tuple) : others.putIfAbsent(tuple, ifNew), ifNew);
     }
 
     private int index(long low, long high, int ifNew) {
@@ -111,8 +121,8 @@ final class Groups {
                 return (int) (slots[at + 1] & ((1 << 28) - 1)) - 1;
             }
         }
-        slots[at] = low;
-        slots[at + 1] = (high << 28) | (ifNew + 1);
+if (ifNew != UNKNOWN) {        slots[at] = low;
+        slots[at + 1] = (high << 28) | (ifNew + 1);}
         return ifNew;
     }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinedRows {
     final Layout layout;
+ private final JoinedTables joined;
     private final List<TableReader> tables;
     private final List<TableReader> partners;
     private final TableReader first;
@@ -57,7 +58,8 @@ final class JoinedRows {
         this.allowance = allowance;
         first = tables.getFirst();
         partners = tables.subList(1, tables.size());
-        layout = new Layout(tables);
+        joined = new JoinedTables(tables, allowance::open);
+layout = joined.layout;
     }
 
     Extent extent() {
@@ -71,7 +73,7 @@ final class JoinedRows {
     /** Several threads may call the reader at once. */
     void takeMore(Tables at, long floor, Consumer<RowBlock> reader) {
         int key = first.columnIds.getFirst();
-        TableRows rows = rows(first, at, floor, towardWindow(at, floor));
+        TableRows rows = joined.firstRows(at, floor);
         List<Value> left = ends != null
                 ? ends
                 : rows.boundaries(extent.beyond(key), allowance.builds().groupsPerStep());
@@ -86,7 +88,7 @@ final class JoinedRows {
         allowance.share(steps.size() - 1, () -> {
             int step = begun.incrementAndGet();
             if (step < steps.size()) {
-                Join join = join(at, floor, reader);
+                Join join = joined.join(at, floor, reader);
                 rows.read(
                         Filter.and(
                                 steps.get(step - 1).beyond(key), steps.get(step).within(key)),
@@ -99,36 +101,17 @@ final class JoinedRows {
         extent = steps.get(Math.min(begun.get(), steps.size() - 1));
     }
 
-    /** Where the window is on a partner, only rows that point within the range of its keys in the window can count. */
-    private Filter towardWindow(Tables at, long floor) {
-        for (TableReader partner : partners) {
-            Slot pointer = partner.table.keyFrom().getFirst();
-            if (partner.hasWindow()
-                    && first.table.used().contains(pointer)
-                    && partner.nulls(1, 0).getFirst() instanceof LongVector) {
-                var keys = new LongSummaryStatistics();
-                rows(partner, at, floor, Filter.TRUE)
-                        .read(
-                                Filter.TRUE,
-                                block -> Arrays.stream(((LongVector) block.column(0)).values())
-                                        .forEach(keys));
-                return Filter.above(first.columnId(pointer), new Value.OfLong(keys.getMin()), true);
-            }
-        }
-        return Filter.TRUE;
-    }
-
     void changes(Tables from, Snapshot to, long floor, Consumer<RowBlock> removed, Consumer<RowBlock> added) {
         Filter taken = extent.within(first.columnIds.getFirst());
-        Join before = join(from, floor, removed);
-        Join after = join(Tables.of(to), floor, added);
+        Join before = joined.join(from, floor, removed);
+        Join after = joined.join(Tables.of(to), floor, added);
         var changes = new TableChanges(first, taken, from, to, allowance);
         List<Lead> leads = leadsToChanges(from, to, floor).stream()
                 .map(lead -> withoutOwnChanges(lead, changes))
                 .filter(lead -> lead.values.size() > 0)
                 .toList();
         if (changes.rewritten().size() > 0 || !leads.isEmpty()) {
-            TableRows old = rows(first, from, floor, taken);
+            TableRows old = joined.rows(first, from, floor, taken);
             changes.replaced(old, before);
             List<RowTest> earlier = new ArrayList<>();
             for (Lead lead : leads) {
@@ -180,7 +163,7 @@ final class JoinedRows {
         for (TableReader partner : partners.reversed()) {
             Slot pointer = partner.table.keyFrom().getFirst();
             var changes = new TableChanges(partner, Filter.TRUE, from, to, allowance);
-            Supplier<TableRows> old = Suppliers.memoize(() -> rows(partner, from, floor, Filter.TRUE));
+            Supplier<TableRows> old = Suppliers.memoize(() -> joined.rows(partner, from, floor, Filter.TRUE));
             // Rows are found by any other column only by a search, which a change to an unused column should not cause.
             List<ColumnVector> starts = new ArrayList<>(List.of(
                     beginsKey(pointer)
@@ -206,11 +189,4 @@ final class JoinedRows {
                         table.table.used().contains(slot) && table.columnId(slot) == table.columnIds.getFirst());
     }
 
-    private Join join(Tables at, long floor, Consumer<RowBlock> reader) {
-        return new Join(partners, layout, partner -> rows(partner, at, floor, Filter.TRUE), reader);
-    }
-
-    private TableRows rows(TableReader table, Tables at, long floor, Filter more) {
-        return allowance.open(at.plan(table.request(Filter.and(table.filter(floor), more))));
-    }
 }

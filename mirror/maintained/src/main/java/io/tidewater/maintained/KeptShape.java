@@ -1,5 +1,7 @@
 package io.tidewater.maintained;
 
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.PgException;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
@@ -120,7 +122,7 @@ public final class KeptShape implements Upkeep.Listener {
         lastSteps = Suppliers.memoize(() -> CompiledQuery.of(query.shape().lastSteps()));
         this.node = node;
         environment = node.environment;
-        account = new Account(node.policy, node.queries::sum);
+        account = new Account(node.policy, node.queries::sum, sumsAllRows());
         dueNanos = environment.nanoTime();
         int cores = Runtime.getRuntime().availableProcessors();
         scans = new Semaphore(Math.max(8, 2 * cores), true);
@@ -138,6 +140,7 @@ public final class KeptShape implements Upkeep.Listener {
         long start = environment.nanoTime();
         askedNanos = start;
         account.asked();
+reach.rate.noteRun(start);
         noteKeys(question, run);
         noteReach(question);
         // Otherwise the floor would pass the bound of a run that waits, which would then ask for a second shape.
@@ -159,9 +162,8 @@ public final class KeptShape implements Upkeep.Listener {
                         run.moveOn().run();
                     }
                     long begun = run.query().workNanos();
-                    Optional<CompiledQuery.Result> rows = now.keys().cover(question)
-                            ? run.inTurn().apply(() -> Work.ifAffordable(() -> rows(state, question, run.evaluator())))
-                            : Optional.empty();
+                    Optional<CompiledQuery.Result> rows = state != null && now.keys().cover(question)
+                            ? rowsInTurn(state, question, run) : Optional.empty();
                     if (rows.isPresent()) {
                         T answer = found.apply(rows.get());
                         account.hit(run.query().workNanos() - begun, environment.nanoTime());
@@ -181,6 +183,11 @@ public final class KeptShape implements Upkeep.Listener {
             }
             waiting.check();
         }
+    }
+
+    /** Whether each scan reads all that a build would. With keys, an index may soon serve them instead. */
+    private boolean sumsAllRows() {
+        return query.shape().keys().isEmpty() && query.shape().content() instanceof Shape.Totals;
     }
 
     private void noteKeys(Question question, Statement.Run run) {
@@ -207,7 +214,7 @@ public final class KeptShape implements Upkeep.Listener {
 
     private void noteReach(Question question) {
         if (!question.keys().isEmpty() && query.shape().window().isPresent()) {
-            reach.note(question, environment.nanoTime());
+            reach.note(question, account.isCostly(), environment.nanoTime());
         }
     }
 
@@ -251,10 +258,28 @@ public final class KeptShape implements Upkeep.Listener {
                 : Math.clamp(scan, PATIENCE.toNanos(), MAX_PATIENCE.toNanos());
     }
 
-    /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
-    private CompiledQuery.@Nullable Result rows(Keeper.@Nullable State state, Question question, Evaluator evaluator) {
+    /** Reading edges takes too long for the places of lookups. */
+    private Optional<CompiledQuery.Result> rowsInTurn(Keeper.State state, Question question, Statement.Run run) {
+        Supplier<Optional<CompiledQuery.Result>> rows = () -> Work.ifAffordable(() -> rows(state, question, run));
+        if (!state.readsEdges(question)) {
+            return run.inTurn().apply(rows);
+        }
+        while (!Uninterruptibles.tryAcquireUninterruptibly(node.edgeReaders, PATIENCE)) {
+            run.query().check();
+        }
         try {
-            List<@Nullable Object[]> rows = state == null ? null : state.rows(question, evaluator);
+            return rows.get();
+        } finally {
+            node.edgeReaders.release();
+        }
+    }
+
+    /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
+    private CompiledQuery.@Nullable Result rows(Keeper.State state, Question question, Statement.Run run) {
+Evaluator evaluator = run.evaluator();
+var edges = new Edges(query, run.snapshot(), split -> node.openEdge(split, run.query()));
+        try {
+            List<@Nullable Object[]> rows = state.rows(question, evaluator, edges);
             return rows == null ? null : lastSteps.get().finish(rows, evaluator);
         } catch (RuntimeException _) {
             return null;
@@ -303,15 +328,27 @@ public final class KeptShape implements Upkeep.Listener {
         account.scanStarted(costSoFar);
         long begun = run.query().workNanos();
         boolean answered = false;
+long least = 0;
         try {
             considerIfDue(run.snapshot());
             T answer = plain.get();
             answered = true;
             return answer;
+        } catch (PgException e) {
+            least = leastCostAfter(e, run.snapshot());
+            throw e;
         } finally {
-            account.scanEnded(costSoFar, run.query().workNanos() - begun, answered, environment.nanoTime());
+            account.scanEnded(costSoFar, Math.max(least, run.query().workNanos() - begun), answered, environment.nanoTime());
             considerIfDue(run.snapshot());
         }
+    }
+
+    /** A scan that was refused, or ran out of time in a queue, has cost nothing and needs a shape all the more. */
+    private long leastCostAfter(PgException failure, Snapshot at) {
+        boolean unserved = failure.state() == SqlState.QUERY_CANCELED || failure.state() == SqlState.INSUFFICIENT_RESOURCES;
+        return unserved && sumsAllRows() && query.holdsAt(at)
+                ? query.rowsToBuild(at, reach.floor(), node.policy.builds()) * node.policy.buildPerRow().toNanos() / 2
+                : 0;
     }
 
     private void considerIfDue(Snapshot snapshot) {
@@ -373,7 +410,7 @@ public final class KeptShape implements Upkeep.Listener {
     ShapeBudget.Claim claim() {
         long now = environment.nanoTime();
         if (isRunning() && !isBuilding()) {
-            return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false, account.isCommon());
+            return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false, account.mayCostMore());
         }
         LastLife last = lastLife;
         LastLife expected = last != null && now - last.endedNanos < IDLE_NANOS
@@ -383,8 +420,7 @@ public final class KeptShape implements Upkeep.Listener {
                 Math.max(bytes(), expected.bytes),
                 account.scanCores(now),
                 expected.upkeepCores,
-                now - startedNanos < START_OF_BUILD_NANOS,
-                account.isCommon());
+                now - startedNanos < START_OF_BUILD_NANOS, account.mayCostMore());
     }
 
     private void keep(Upkeep started, boolean mayScan) {

@@ -1,5 +1,16 @@
 package io.tidewater.maintained;
 
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.executor.expression.ExpressionCompiler;
+import io.tidewater.executor.expression.CompiledExpression;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.StoredColumns;
+import io.tidewater.executor.vector.RowBatch;
+import io.tidewater.executor.vector.Vector;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
@@ -35,6 +46,8 @@ final class Layout {
 
     private final Map<Slot, Integer> places = new HashMap<>();
     private final Map<Expr, List<Input>> inputs = new ConcurrentHashMap<>();
+
+    private final Map<Expr, CompiledExpression> compiled = new ConcurrentHashMap<>();
 
     Layout(List<TableReader> tables) {
         int first = 0;
@@ -96,13 +109,22 @@ final class Layout {
         return Computed.combined(block.size(), parts, failed, values -> Tuples.toMatch(parts.size(), values));
     }
 
-    /** @param encoding for anything but a date or a float, it gives the form in which a column is stored as a long */
+    /** @param encoding gives a float's rank, and for anything else but a date the form in which a column is stored as a long */
     Longs longs(RowBlock block, Expr value, ToLongFunction<Object> encoding) {
         if (value instanceof Slot slot
                 && !slot.type().is(Kind.DATE)
                 && !slot.type().kind().isFloat()
                 && column(block, slot) instanceof LongVector own) {
             return new Longs(own, null);
+        }
+        if (value.type().kind().isFloat() && byColumn(block, value) instanceof LongValues floats) {
+            long[] ranks = new long[block.size()];
+            long[] nulls = Bits.allocate(ranks.length);
+            for (int row = 0; row < ranks.length; row++) {
+                if (floats.isNull(row)) { Bits.set(nulls, row); } else {
+                ranks[row] = ValueOrder.FLOATS.rank(Double.doubleToLongBits(floats.getDouble(row))); }
+            }
+            return new Longs(new LongVector(ranks, nulls), null);
         }
         Computed computed = compute(block, value);
         Computed encoded = Computed.of(computed.rows(), row -> {
@@ -117,6 +139,18 @@ final class Layout {
                         LongVector.of(distinct).take(encoded.rows().ids).values(),
                         encoded.where(each -> !(each instanceof Long))),
                 encoded.where(Computed::isFailure));
+    }
+
+    /** Floats seldom repeat, so numbering their inputs would save nothing. Null if a row fails. */
+    private @Nullable Vector byColumn(RowBlock block, Expr value) {
+        List<Slot> slots = value.slots().stream().distinct().toList();
+        var rows = new RowBatch(block.size(), slots.stream().map(slot -> StoredColumns.read(column(block, slot), slot.type())).toList());
+        try {
+            return compiled.computeIfAbsent(value, _ -> new ExpressionCompiler().compile(value, slots::indexOf))
+                    .evaluate(rows, new Evaluation(Evaluator.OF_CONSTANTS));
+        } catch (PgException | NotCompilable _) {
+            return null;
+        }
     }
 
     private static List<Input> inputs(Expr value) {

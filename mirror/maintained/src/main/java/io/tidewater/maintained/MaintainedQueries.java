@@ -1,5 +1,10 @@
 package io.tidewater.maintained;
 
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.split.Split;
+import io.tidewater.scan.run.TableRows;
+import io.tidewater.base.Gauges;
+import java.util.concurrent.Semaphore;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
@@ -58,6 +63,12 @@ public final class MaintainedQueries implements AutoCloseable {
     final Policy policy;
     final ShapeBudget budget;
     final LongAdder queries = new LongAdder();
+
+final LongAdder edgeScans = new LongAdder();
+
+    /** The runs that may read their {@link Edges} at once. */
+    final Semaphore edgeReaders = new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), true);
+
     /** A statement lasts for as long as a plan has it, or one of its shapes runs. */
     private final Cache<Meaning, Statement> statements =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
@@ -134,7 +145,9 @@ public final class MaintainedQueries implements AutoCloseable {
     }
 
     public void register(Metrics metrics) {
-        metrics.watch("maintained_shapes", running::size);
+        metrics.watch("maintained_edge_scans", edgeScans::sum);
+metrics.watch(Gauges.SHAPES, running::size);
+metrics.watch(Gauges.SHAPE_BUILDS, () -> running.stream().filter(KeptShape::isBuilding).count());
         metrics.watch(
                 "maintained_bytes",
                 () -> running.stream().mapToLong(KeptShape::bytes).sum());
@@ -147,6 +160,11 @@ public final class MaintainedQueries implements AutoCloseable {
                         + " please report it with this node's log, and set query.maintained_memory to 0.")
                 .toList();
     }
+
+    TableRows openEdge(Split split, Cancellation run) {
+edgeScans.increment();
+return new TableRows(split, mirror.splitRunner().orElseThrow().caches(), run);
+}
 
     KeptShape newShape(Recurring query) {
         return new KeptShape(ids.incrementAndGet(), query, this);

@@ -1,5 +1,6 @@
 package io.tidewater.maintained;
 
+import java.util.function.IntUnaryOperator;
 import io.tidewater.base.Work;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The totals of one key at one position, in buckets by rising time. It never changes, and shares most with the next. */
+/**
+ * The totals of one key at one position: in buckets by rising time, or in {@link Spans} once it keeps no rows. It never changes,
+ * and shares most with the next.
+ */
 final class Partition {
     private static final int OWN_BYTES = 256;
 
@@ -28,6 +32,7 @@ final class Partition {
     final Rollup.@Nullable View rollup;
     private final Entries.Form form;
     private final List<Bucket> buckets;
+ private final Spans spans;
     private final @Nullable Object[] tuples;
     private final int groupCount;
     private final int failedGroup;
@@ -35,11 +40,12 @@ final class Partition {
 
     /** @param groups empty */
     Partition(Entries.Form form, Groups groups) {
-        this(form, groups, List.of());
+        this(form, groups, List.of(), Spans.NONE);
     }
 
     /** Takes over the list. */
-    private Partition(Entries.Form form, Groups groups, List<Bucket> buckets) {
+    private Partition(Entries.Form form, Groups groups, List<Bucket> buckets, Spans spans) {
+this.spans = spans;
         this.form = form;
         this.groups = groups;
         this.buckets = buckets;
@@ -53,6 +59,7 @@ final class Partition {
             heap += bucket.bytes();
             count += bucket.size();
         }
+for (Spans.Span span : spans.all()) { heap += span.totals().bytes(); count += span.totals().size(); }
         bytes = heap;
         entries = count;
     }
@@ -60,6 +67,14 @@ final class Partition {
     boolean isEmpty() {
         return entries == 0;
     }
+
+    /** About how many it stands for. */
+    long rows() { return hasSpans() ? spans.rows() : entries; }
+
+    boolean hasSpans() { return !spans.all().isEmpty(); }
+
+    /** The times within the bounds that {@link #totals} leaves out. */
+    List<Spans.Range> edges(long from, long to) { return spans.edges(from, to); }
 
     /** See {@link Groups#failed}. */
     int failedGroup() {
@@ -78,6 +93,7 @@ final class Partition {
         for (Bucket bucket : buckets) {
             bucket.addTo(totals, from, to);
         }
+spans.addTo(totals, from, to);
         return totals;
     }
 
@@ -92,6 +108,15 @@ final class Partition {
     Partition summedWith(Entries more) {
         Bucket only = buckets.isEmpty() ? Bucket.empty(form) : buckets.getFirst();
         return with(List.of(only.summedWith(more, groups.size())));
+    }
+
+    /** Like {@link #plus}, but it keeps no rows from now on. */
+    Partition inSpansPlus(Entries more, long floor, int leastSpans) {
+        var next = new Spans(spans.all(), leastSpans);
+        for (Bucket bucket : buckets) {
+            next = next.plus(bucket.rows().netted(floor), floor);
+        }
+        return with(List.of(), next.plus(more, floor));
     }
 
     Partition plus(Entries more, long floor) {
@@ -121,6 +146,9 @@ final class Partition {
 
     /** Itself, unless much of what it holds is below the floor. */
     Partition above(long floor) {
+if (hasSpans()) {
+ return spans.all().getFirst().last() >= floor ? this : inSpansPlus(new Entries(form), floor, spans.least());
+}
         Bucket oldest = buckets.getFirst();
         if (oldest.first() / 2 + oldest.last() / 2 >= floor) {
             return this;
@@ -186,16 +214,19 @@ final class Partition {
         return parts;
     }
 
+private Partition with(List<Bucket> next) { return with(next, Spans.NONE); }
+
     /** Forgets the groups that have no entries, once they are the most. */
-    private Partition with(List<Bucket> next) {
-        var same = new Partition(form, groups, next);
+    private Partition with(List<Bucket> next, Spans nextSpans) {
+        var same = new Partition(form, groups, next, nextSpans);
         if (groups.size() <= 2 * same.entries + BUCKET_COST) {
             return same;
         }
         Groups fewer = groups.emptied();
+IntUnaryOperator numbers = group -> fewer.number(same.tuple(group));
         List<Bucket> renumbered = next.stream()
-                .map(bucket -> bucket.renumbered(group -> fewer.number(same.tuple(group))))
+                .map(bucket -> bucket.renumbered(numbers))
                 .toList();
-        return new Partition(form, fewer, renumbered);
+        return new Partition(form, fewer, renumbered, nextSpans.renumbered(numbers));
     }
 }

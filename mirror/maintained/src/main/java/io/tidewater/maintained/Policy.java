@@ -33,6 +33,8 @@ public record Policy(
      * @param round how long a build reads one snapshot before it moves to the newest
      * @param checkpointPeriod how often a stored shape is stored anew
      * @param firstRowsRead how many rows the build of a query's first rows may read
+     * @param spanRows a key with fewer rows in its window always keeps them, and not just their {@link Spans}
+     * @param spans how many of those it has at least
      */
     public record Builds(
             long longRows,
@@ -40,9 +42,9 @@ public record Policy(
             int groupsPerStep,
             Duration round,
             Duration checkpointPeriod,
-            long firstRowsRead) {
+            long firstRowsRead, long spanRows, int spans) {
         public static final Builds USUAL =
-                new Builds(50_000_000, 8, 32, Duration.ofSeconds(2), Duration.ofSeconds(10), 16_000_000);
+                new Builds(50_000_000, 8, 32, Duration.ofSeconds(2), Duration.ofSeconds(10), 16_000_000, 250_000, 128);
     }
 
     public static Policy of(NodeContext context) {

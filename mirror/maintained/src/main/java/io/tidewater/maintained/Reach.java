@@ -14,11 +14,15 @@ final class Reach {
 
     private static final long ROUND_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** Where runs are few, one with a longer window may be minutes in coming, and its shape would take as long to return. */
+    private static final long SLOW_ROUND_NANOS = Duration.ofMinutes(3).toNanos();
+
     private static final long[] GRAINS = {Timestamps.HOUR, Timestamps.MINUTE, 1};
 
     /** Room for a few hundred. */
     private static final int MAX_KEY_BYTES = 16 << 10;
 
+    final RunRate rate = new RunRate();
     private final Set<Object> keys = new HashSet<>();
     private long keyBytes;
     private int grain;
@@ -28,12 +32,13 @@ final class Reach {
     private int runs;
     private long sinceNanos;
 
-    synchronized void note(Question question, long nanos) {
+    /** @param isCostly see {@link Account#isCostly} */
+synchronized void note(Question question, boolean isCostly, long nanos) {
         long from = question.from();
         while (!question.isAlignedTo(GRAINS[grain])) {
             grain++;
         }
-        if (runs >= RUNS_PER_ROUND && nanos - sinceNanos >= ROUND_NANOS) {
+        if (runs >= RUNS_PER_ROUND && nanos - sinceNanos >= (isCostly && rate.perSecond() < 2 ? SLOW_ROUND_NANOS : ROUND_NANOS)) {
             lastRound = thisRound();
             runs = 0;
         }

@@ -37,7 +37,7 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
     }
 
     Keeper keeper(Allowance allowance) {
-        List<TableReader> readers = readers(allowance.keys());
+        List<TableReader> readers = readers(allowance.keys(), Long.MAX_VALUE);
         return switch (shape.content()) {
             case Shape.Totals totals -> new TotalsKeeper(shape, totals, readers, allowance);
             case Shape.Best best -> new BestKeeper(shape, best.order(), readers.getFirst(), allowance);
@@ -123,13 +123,13 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
     }
 
     private List<TableReader> readers() {
-        return readers(HeldKeys.ALL);
+        return readers(HeldKeys.ALL, Long.MAX_VALUE);
     }
 
-    private List<TableReader> readers(HeldKeys keys) {
+    List<TableReader> readers(HeldKeys keys, long ceiling) {
         List<Expr> ofKeys = keys.conditions(shape.keys());
         return IntStream.range(0, read.size())
-                .mapToObj(i -> new TableReader(shape, shape.tables().get(i), read.get(i), ofKeys))
+                .mapToObj(i -> new TableReader(shape, shape.tables().get(i), read.get(i), ofKeys, ceiling))
                 .toList();
     }
 }

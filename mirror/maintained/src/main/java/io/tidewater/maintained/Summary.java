@@ -23,10 +23,10 @@ record Summary(int[] present, IntFunction<@Nullable Object> tuples, long[] total
 
     /** Null if the run takes a row for which something fails. */
     static @Nullable Summary of(
-            List<Partition> partitions, Question question, Shape.Totals content, Entries.Form form) {
+            List<Partition> partitions, List<long[]> ofEach, Shape.Totals content, Entries.Form form) {
         List<Summary> ofKeys = new ArrayList<>(partitions.size());
         for (Partition partition : partitions) {
-            long[] totals = partition.totals(question.from(), question.to());
+            long[] totals = ofEach.get(ofKeys.size());
             int[] present = new int[totals.length / form.width()];
             int count = 0;
             for (int group = 0; group < present.length; group++) {

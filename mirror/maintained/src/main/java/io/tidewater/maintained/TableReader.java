@@ -1,5 +1,6 @@
 package io.tidewater.maintained;
 
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
@@ -22,8 +23,11 @@ final class TableReader {
     private final Optional<Expr> windowValue;
     private final Filter own;
 
-    /** @param ofKeys conditions that all joined rows meet which are to be kept */
-    TableReader(Shape shape, Shape.Table table, TableSchema schema, List<Expr> ofKeys) {
+    /**
+     * @param ofKeys conditions that all joined rows meet which are to be kept
+     * @param ceiling rows whose window value is greater may be left out
+     */
+    TableReader(Shape shape, Shape.Table table, TableSchema schema, List<Expr> ofKeys, long ceiling) {
         this.table = table;
         this.schema = schema;
         columnIds = Stream.concat(
@@ -37,7 +41,9 @@ final class TableReader {
                 .filter(_ -> table.outer().isEmpty());
         Stream<Expr> narrowing = ofKeys.stream()
                 .filter(condition -> table.outer().isEmpty() && ScanConditions.isExact(table.scan(), condition));
-        own = filterOf(Stream.concat(table.filter().stream(), narrowing).toList());
+        Stream<Expr> upper = windowValue.filter(_ -> ceiling < Long.MAX_VALUE).stream()
+ .map(value -> Comparison.AT_MOST.apply(value, new Expr.Constant(ceiling, value.type())));
+own = filterOf(Streams.concat(table.filter().stream(), narrowing, upper).toList());
     }
 
     int keyWidth() {

@@ -26,6 +26,9 @@ final class TotalsKeeper implements Keeper {
     /** Keys that get no changes lose their old rows within so many steps. */
     private static final int STEPS_PER_SWEEP = 128;
 
+    /** Reading a key's edges may mean reading those of all keys, so one with less than this share of the rows keeps its own. */
+    private static final int LEAST_SHARE_FOR_SPANS = 64;
+
     private record Draft(Partition before, boolean isNew, Entries entries) {}
 
     private final Shape shape;
@@ -43,6 +46,8 @@ final class TotalsKeeper implements Keeper {
     private Iterator<Object> sweep = Collections.emptyIterator();
     private long floor = Long.MIN_VALUE;
     private long bytes;
+ private long heldRows;
+ private boolean hasSpans;
     private long waitingRows;
     private long waitingBytes;
 
@@ -83,6 +88,7 @@ final class TotalsKeeper implements Keeper {
 
     @Override
     public void advance(Tables from, Snapshot to, long newFloor) {
+if (hasSpans && allowance.needsRows(bytesOfRows())) { throw new RebuildException(); }
         floor = newFloor;
         rows.changes(from, to, floor, block -> add(block, -1), block -> add(block, 1));
         flush();
@@ -217,14 +223,40 @@ final class TotalsKeeper implements Keeper {
         drafts.forEach((key, draft) -> put(
                 key,
                 draft.isNew ? null : draft.before,
-                keepsRows ? draft.before.plus(draft.entries, floor) : draft.before.summedWith(draft.entries)));
+                grown(key, draft)));
         drafts.clear();
         waitingRows = 0;
         waitingBytes = 0;
         allowance.hold(bytes);
     }
 
+    private Partition grown(Object key, Draft draft) {
+        if (!keepsRows) {
+            return draft.before.summedWith(draft.entries);
+        } else if (draft.before.hasSpans() || suitsSpans(key, draft.before.rows() + draft.entries.size())) {
+            hasSpans = true;
+            return draft.before.inSpansPlus(draft.entries, floor, allowance.builds().spans());
+        }
+        return draft.before.plus(draft.entries, floor);
+    }
+
+    /** A minimum cannot be subtracted, and a grain leaves few rows anyway. */
+    private boolean suitsSpans(Object key, long ofKey) {
+        return ofKey >= allowance.builds().spanRows()
+                && ofKey >= (heldRows + waitingRows) / LEAST_SHARE_FOR_SPANS
+                && cells.form.minima() == 0
+                && cells.form.grain() == 1
+                && allowance.keys().areAll()
+                && !Computed.isFailure(key)
+                && allowance.sparesRows(bytesOfRows());
+    }
+
+    private long bytesOfRows() {
+        return heldRows * cells.form.stride() * Long.BYTES;
+    }
+
     private void put(Object key, @Nullable Partition before, Partition partition) {
+        heldRows += partition.rows() - (before == null ? 0 : before.rows());
         bytes -= before == null ? 0 : before.bytes + Footprint.of(key);
         bytes += partition.isEmpty() ? 0 : partition.bytes + Footprint.of(key);
         partitions = partition.isEmpty() ? partitions.minus(key) : partitions.plus(key, partition);

@@ -1,5 +1,6 @@
 package io.tidewater.maintained;
 
+import java.util.HashMap;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
@@ -28,18 +29,11 @@ record TotalsState(
     private static final int MAX_PRESELECTED = 1000;
 
     @Override
-    public @Nullable List<@Nullable Object[]> rows(Question question, Evaluator evaluator) {
+    public @Nullable List<@Nullable Object[]> rows(Question question, Evaluator evaluator, Edges edges) {
         if (question.from() < floor || !question.isAlignedTo(cells.form.grain()) || hasFailedKey(question)) {
             return null;
         }
-        List<Partition> taken = new ArrayList<>(question.keys().size());
-        for (Object key : question.keys()) {
-            Partition found = partitions.get(key);
-            if (found != null) {
-                taken.add(found);
-            }
-        }
-        Summary summary = Summary.of(taken, question, content, cells.form);
+Summary summary = summary(question, edges);
         if (summary == null || (content.deciding() < shown() && !areDistinct(summary))) {
             return null;
         }
@@ -52,6 +46,38 @@ record TotalsState(
             rows.add(row(summary, group));
         }
         return rows;
+    }
+
+    private @Nullable Summary summary(Question question, Edges edges) {
+        List<Partition> taken = new ArrayList<>(question.keys().size());
+        List<long[]> totals = new ArrayList<>(question.keys().size());
+        Map<Object, Edges.Wanted> cut = new HashMap<>();
+        for (Object key : question.keys()) {
+            Partition found = partitions.get(key);
+            if (found != null) {
+                taken.add(found);
+                totals.add(found.totals(question.from(), question.to()));
+                List<Spans.Range> ranges = found.hasSpans() ? found.edges(question.from(), question.to()) : List.of();
+                if (!ranges.isEmpty()) {
+                    cut.put(key, new Edges.Wanted(found, ranges, totals.getLast()));
+                }
+            }
+        }
+        if (!cut.isEmpty()) {
+            edges.addTo(cut, this);
+        }
+        return Summary.of(taken, totals, content, cells.form);
+    }
+
+    @Override
+    public boolean readsEdges(Question question) {
+        for (Object key : question.keys()) {
+            Partition found = partitions.get(key);
+            if (found != null && found.hasSpans()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** How many values of its own a group has in the answer. */

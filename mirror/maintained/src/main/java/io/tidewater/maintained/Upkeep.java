@@ -34,6 +34,12 @@ final class Upkeep implements Allowance {
     /** For reads that fixed their position a moment ago. */
     private static final int STATES_BEHIND = 4;
 
+    /** At this rate, reading each run's edges costs about as much as the heap for the rows would. */
+    private static final int MOST_RUNS_FOR_SPANS = 4;
+
+    /** No shape keeps rows that take over this share of the memory. */
+    private static final int MOST_SHARE_FOR_ROWS = 2;
+
     private static final int MAX_STOPS_FOR_CROWD = 2;
     private static final int BYTES_PER_CHANGED_KEY = 256;
     private static final Duration IDLE_WAIT = Duration.ofMillis(100);
@@ -113,6 +119,16 @@ final class Upkeep implements Allowance {
     @Override
     public HeldKeys keys() {
         return keys;
+    }
+
+    @Override
+    public boolean sparesRows(long ofRows) {
+        return reach.rate.perSecond() < MOST_RUNS_FOR_SPANS || ofRows > policy.memoryBytes() / MOST_SHARE_FOR_ROWS;
+    }
+
+    @Override
+    public boolean needsRows(long ofRows) {
+        return reach.rate.perSecond() > 2 * MOST_RUNS_FOR_SPANS && !sparesRows(ofRows + ofRows / 4);
     }
 
     long bytes() {

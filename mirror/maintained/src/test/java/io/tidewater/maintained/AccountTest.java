@@ -10,9 +10,7 @@ import org.junit.jupiter.api.Test;
 class AccountTest {
     private static final long MILLI = Duration.ofMillis(1).toNanos();
 
-    private long queries;
-    private final Account account = new Account(
-            new Policy(
+    private static final Policy POLICY = new Policy(
                     1 << 30,
                     4,
                     0,
@@ -22,8 +20,10 @@ class AccountTest {
                     100,
                     Duration.ofSeconds(5),
                     Duration.ZERO,
-                    Policy.Builds.USUAL),
-            () -> queries);
+                    Policy.Builds.USUAL);
+
+private long queries;
+private Account account = new Account(POLICY, () -> queries, false);
     private long now;
 
     AccountTest() {
@@ -99,6 +99,21 @@ class AccountTest {
         account.checked(100 * MILLI);
 
         assertThat(account.figures().plainNanos()).isEqualTo(MILLI);
+    }
+
+    @Test
+    void twoCostlyScansOfAllRowsEarnAShapeThatOutlastsTheGapsBetweenItsRuns() {
+        account = new Account(POLICY, () -> queries, true);
+        queries += 1_000_000;
+        scan(1, 2000 * MILLI);
+        assertThat(account.justifies(100_000_000)).isFalse();
+        scan(1, 2000 * MILLI);
+        assertThat(account.justifies(100_000_000)).isTrue();
+
+        account.started();
+        account.worked(MILLI, true, now);
+        assertThat(account.worked(30_000 * MILLI, false, now)).isTrue();
+        assertThat(account.worked(60_000 * MILLI, false, now)).as("but not for ever").isFalse();
     }
 
     private void scan(int runs, long nanos) {

@@ -182,6 +182,7 @@ final class RandomPanel {
                 "count(DISTINCT o.status) FILTER (WHERE o.rush)",
                 "min(o.amount::float8)",
                 "max(-o.qty::float4)",
+"sum(o.qty::float8 / 8 - 0.25)", "avg(100 / (o.qty % 3)::float8)", "sum(round(o.amount)::float4) FILTER (WHERE o.rush)",
                 "sum(trim_scale(o.amount))",
                 "avg(trim_scale(-o.amount))",
                 "sum(100 / o.qty)",

@@ -33,8 +33,8 @@ import org.postgresql.PGStatement;
 
 /** A query node that maintains whatever it can at once, and checks as many answers as it has time for. */
 public final class ShapedNode implements AutoCloseable {
-    /** Every build is long, takes as many rounds as it can, and is stored all the time. */
-    static final Policy.Builds PIECEMEAL = new Policy.Builds(0, 1, 1, Duration.ZERO, Duration.ofMillis(200), 200);
+    /** Every build is long, takes as many rounds as it can, and is stored all the time. Few rows make spans. */
+    static final Policy.Builds PIECEMEAL = new Policy.Builds(0, 1, 1, Duration.ZERO, Duration.ofMillis(200), 200, 8, 3);
 
     public static final Policy EAGER = eager(Policy.Builds.USUAL);
 

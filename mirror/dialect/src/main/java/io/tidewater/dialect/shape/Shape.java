@@ -68,8 +68,12 @@ public record Shape(
     public enum Fold {
         COUNT,
         SUM,
+        FLOAT_SUM,
+        FLOAT_AVG,
         MIN,
-        MAX
+        MAX;
+
+        public boolean addsFloats() { return this == FLOAT_SUM || this == FLOAT_AVG; }
     }
 
     /** The first rows by a slot, each with the used slots of the one table. */

@@ -1,0 +1,78 @@
+package io.tidewater.maintained;
+
+import static io.tidewater.maintained.ShapedNode.outcome;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.follow.MirrorFollower;
+import io.tidewater.follow.ShopHistory;
+import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.Slow;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shapes that keep no rows, under random changes and windows. Each answer is compared with a scan's. */
+@Slow
+class SpansTest {
+    private static final String WINDOW = "%1$s > ?::timestamptz AND %1$s <= ?::timestamptz";
+    private static final String OF_ORDERS = WINDOW.formatted("o.at");
+    private static final List<String> QUERIES = List.of(
+            "SELECT count(*), sum(amount), sum(amount::float4) FROM orders o WHERE " + OF_ORDERS,
+            "SELECT status, count(DISTINCT account), avg(amount::float8 / 7) FROM orders o WHERE %s GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS),
+            "SELECT account, sum(amount::float8 * 0.031 - 1) FROM orders o WHERE %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3".formatted(OF_ORDERS),
+            "SELECT date_trunc('minute', at), id, count(*) FROM orders o WHERE %s GROUP BY 1, 2 ORDER BY 1, 2".formatted(OF_ORDERS),
+            "SELECT sum(100 / (id - 40)) FROM orders o WHERE " + OF_ORDERS,
+            "SELECT l.sku, sum(l.price) FROM lines l JOIN orders o ON o.id = l.order_id WHERE %s GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS),
+            "SELECT o.status, count(*) FROM lines l LEFT JOIN orders o ON o.id = l.order_id WHERE %s GROUP BY 1 ORDER BY 1".formatted(WINDOW.formatted("l.at")),
+            "SELECT rush, sum(qty) FROM orders WHERE due >= ?::date + 1 AND due < ?::date + 3 GROUP BY 1 ORDER BY 1",
+            "SELECT status, sum(amount) FROM orders o WHERE %s AND qty = ?::int GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS),
+            "SELECT status, sum(amount) FROM orders o WHERE %s AND qty IN (1, ?::int) GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS));
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("io.tidewater.maintained.MaintainedDifferentialTest#seeds")
+    void everyWindowHasTheAnswerOfAScan(long seed, @TempDir Path dir) throws SQLException {
+        var random = new Random(seed);
+        var history = new ShopHistory(random, seed % 3 == 0 ? 200 : 1200);
+        var builds = new Policy.Builds(Long.MAX_VALUE, 2, 1, Duration.ZERO, Duration.ofSeconds(1), 200, 1 + 40 * (seed % 3), 3 + 4 * (int) (seed % 3));
+        var none = new Policy(0, 1, 0, 1, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, Duration.ZERO, builds);
+        var skipped = new AtomicLong();
+        var clock = new SkippingClock(skipped);
+        try (MirrorFollower mirror = history.follower();
+                var node = new ShapedNode(dir.resolve("a"), mirror, new MemoryStore(), ShapedNode.eager(builds), clock);
+                var scanning = new ShapedNode(dir.resolve("b"), mirror, new MemoryStore(), none, clock);
+                Connection kept = node.connect("live");
+                Connection scanned = scanning.connect("live")) {
+            for (int round = 0; round < Integer.getInteger("rounds", 15); round++) {
+                history.advance();
+                skipped.addAndGet(Duration.ofSeconds(2).toNanos());
+                for (String query : QUERIES) {
+                    for (int run = 0; run < 3; run++) {
+                        long now = 60L * history.minute();
+                        List<Object> values = List.<Object>of(
+                                        Instant.ofEpochSecond(now - random.nextInt(1200, 3600)),
+                                        Instant.ofEpochSecond(now - random.nextInt(-600, 1500)),
+                                        random.nextInt(1, 4))
+                                .subList(0, query.contains("?::int") ? 3 : 2);
+                        assertThat(outcome(kept, query, values))
+                                .as("%s with %s", query, values)
+                                .isEqualTo(outcome(scanned, query, values))
+                                .noneMatch(row -> row.startsWith("ERROR") && !row.equals("ERROR 22012"));
+                    }
+                }
+            }
+            assertThat(node.shapes.problems()).isEmpty();
+            assertThat(node.shapes.reports())
+                    .filteredOn(report -> report.reason().startsWith("it was dropped"))
+                    .allMatch(report -> report.reason().endsWith("a schema changed"));
+assertThat(node.shapes.edgeScans.sum()).isPositive();
+        }
+    }
+}
