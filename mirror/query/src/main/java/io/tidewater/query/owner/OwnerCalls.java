@@ -52,7 +52,7 @@ public final class OwnerCalls {
         if (credit.get() < RUNS_PER_HEDGE * MOST_SAVED_HEDGES) {
             credit.incrementAndGet();
         }
-        try (var first = new Call(owner, tenant, request)) {
+        try (var first = new TenantCall(owner, tenant, request)) {
             boolean mayHedgeIfLate = !owners.isLarge(tenant);
             while (!first.await()) {
                 cancellation.check();
@@ -68,11 +68,21 @@ public final class OwnerCalls {
         }
     }
 
+    /** Has a statement's owner do a run. No other node could be sooner, and its time says nothing of the owner's health. */
+    public OwnerReply askOnly(QueryPeer owner, Request request, Cancellation cancellation) {
+        try (var call = new Call(owner, request)) {
+            while (!call.await() && call.mayAnswer()) {
+                cancellation.check();
+            }
+            return call.outcome();
+        }
+    }
+
     /** Empty if the second owner has nothing to add. */
-    private Optional<OwnerReply> askSecond(Call first, Cancellation cancellation) {
+    private Optional<OwnerReply> askSecond(TenantCall first, Cancellation cancellation) {
         hedges.increment();
         long besideFirstNanos = owners.isLarge(first.tenant) ? 0 : LONGEST_RACE_NANOS;
-        try (var second = new Call(owners.second(first.tenant, first.node), first.tenant, first.request)) {
+        try (var second = new TenantCall(owners.second(first.tenant, first.node), first.tenant, first.request)) {
             while (!first.isAnswered()
                     && second.mayAnswer()
                     && !(first.mayAnswer() && second.elapsedNanos() > besideFirstNanos)) {
@@ -89,18 +99,15 @@ public final class OwnerCalls {
         return credit.getAndUpdate(left -> left >= RUNS_PER_HEDGE ? left - RUNS_PER_HEDGE : left) >= RUNS_PER_HEDGE;
     }
 
-    private final class Call implements AutoCloseable {
-        private final QueryPeer node;
-        private final TenantHash tenant;
-        private final Request request;
-        private final long startNanos = environment.nanoTime();
+    private class Call implements AutoCloseable {
+        final QueryPeer node;
+        final Request request;
         private CompletableFuture<byte[]> pending;
         private boolean whole;
         private @Nullable OwnerReply reply;
 
-        Call(QueryPeer node, TenantHash tenant, Request request) {
+        Call(QueryPeer node, Request request) {
             this.node = node;
-            this.tenant = tenant;
             this.request = request;
             pending = node.call(RUN, request.to(node, false));
         }
@@ -124,18 +131,13 @@ public final class OwnerCalls {
                 return;
             }
             reply = got;
-            if (got instanceof OwnerReply.Rows rows) {
-                owners.noteWork(tenant, rows.workNanos());
-            }
-            owners.noteTime(node, tenant, elapsedNanos(), got == Declined.UNAVAILABLE);
         }
 
         CompletableFuture<?> awaited() {
             return reply == null ? pending : new CompletableFuture<>();
         }
 
-        boolean isLate() {
-            return elapsedNanos() > owners.hedgeNanos(tenant);
+boolean hasEnded() { return reply != null;
         }
 
         boolean mayAnswer() {
@@ -150,18 +152,39 @@ public final class OwnerCalls {
             return reply == null ? Declined.UNAVAILABLE : reply;
         }
 
+        @Override
+        public void close() { pending.cancel(false); }
+    }
+
+    /** One whose time and work are noted, for choosing owners and hedges. */
+    private final class TenantCall extends Call {
+        private final TenantHash tenant;
+        private final long startNanos = environment.nanoTime();
+
+        TenantCall(QueryPeer node, TenantHash tenant, Request request) { super(node, request); this.tenant = tenant; }
+
+        @Override
+        void look() {
+            boolean wasOpen = !hasEnded();
+            super.look();
+            if (wasOpen && hasEnded()) {
+                if (outcome() instanceof OwnerReply.Rows rows) {
+                    owners.noteWork(tenant, rows.workNanos());
+                }
+                owners.noteTime(node, tenant, elapsedNanos(), outcome() == Declined.UNAVAILABLE);
+            }
+        }
+
+        boolean isLate() { return elapsedNanos() > owners.hedgeNanos(tenant); }
+
         private long elapsedNanos() {
             return environment.nanoTime() - startNanos;
         }
 
         @Override
         public void close() {
-            if (reply == null) {
-                pending.cancel(false);
-                if (isLate()) {
-                    owners.noteTime(node, tenant, elapsedNanos(), false);
-                }
-            }
+super.close();
+if (!hasEnded() && isLate()) { owners.noteTime(node, tenant, elapsedNanos(), false); }
         }
     }
 }

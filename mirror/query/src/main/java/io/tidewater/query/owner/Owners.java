@@ -1,5 +1,7 @@
 package io.tidewater.query.owner;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import io.tidewater.base.Environment;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
@@ -45,6 +47,14 @@ public final class Owners {
 
     public QueryPeer first(TenantHash tenant) {
         return best(tenant, null);
+    }
+
+    /** Who keeps a statement's shapes. Another would have to scan and build them anew, so being slow or busy loses it none. */
+    public QueryPeer ofStatement(TenantHash statement) {
+        return Stream.concat(Stream.of(self), peers.connected().stream().filter(peer -> peer.health() != Health.SILENT))
+                .filter(node -> node.standing().serving())
+                .max(Comparator.comparingLong(node -> statement.claimOf(node.name())))
+                .orElse(self);
     }
 
     QueryPeer second(TenantHash tenant, QueryPeer first) {

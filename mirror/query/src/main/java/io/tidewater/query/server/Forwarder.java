@@ -1,5 +1,9 @@
 package io.tidewater.query.server;
 
+import io.tidewater.base.Settings;
+import io.tidewater.base.Environment;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.query.activity.StatementForm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -32,14 +36,16 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Passes a tenant's run to its owner. This node has by then chosen the position, checked the rights and bound the values, and it
+ * Passes a tenant's run to its owner, and a rare, large one across tenants to the node that keeps its statement's shapes.
+ * This node has by then chosen the position, checked the rights and bound the values, and it
  * still confirms the position and sends the rows. So a session cannot tell where its rows were computed.
  */
 final class Forwarder {
     /** A longer request would hold up the others on its connection. */
     private static final int MOST_CHARACTERS = 256 << 10;
 
-    private record Destination(TenantHash tenant, QueryPeer owner, RunInputs inputs) {}
+    /** @param tenant empty if the owner is the statement's */
+ private record Destination(Optional<TenantHash> tenant, QueryPeer owner, RunInputs inputs) {}
 
     /** @param told the nodes that have been sent its definition */
     private record SentPlan(HashCode digest, Set<QueryPeer> told) {}
@@ -52,12 +58,15 @@ final class Forwarder {
 
     private final QueryPeers peers;
     private final ThisNode self;
+private final Environment environment;
     private final Division division;
     private final Owners owners;
     private final OwnerCalls calls;
     private final QueryEngine engine;
     private final MaintainedAnswers maintained;
     private final List<SettingDefinition> routeSettings;
+private final RareStatements rare = new RareStatements();
+private final long largeRows;
     private final Counter answered;
     private final Counter declined;
     private final Map<QueryPlan, SentPlan> sent = new MapMaker().weakKeys().makeMap();
@@ -79,8 +88,10 @@ final class Forwarder {
         this.division = division;
         this.engine = engine;
         this.maintained = maintained;
-        owners = new Owners(self, peers, context.environment());
-        calls = new OwnerCalls(owners, context.environment(), context.metrics());
+environment = context.environment();
+        owners = new Owners(self, peers, environment);
+        calls = new OwnerCalls(owners, environment, context.metrics());
+largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
         routeSettings = Router.settings(context);
         answered = context.metrics().counter("owner_answers");
         declined = context.metrics().counter("owner_declines");
@@ -94,7 +105,7 @@ final class Forwarder {
     /** Empty if this node is to compute it. */
     Optional<Answer> answer(SessionRun run) {
         BoundQuery query = run.query();
-        Destination to = destinationOf(query).orElse(null);
+        Destination to = destinationOf(query).or(() -> keeperOfShapes(query)).orElse(null);
         if (to == null || goesToShapeHere(query)) {
             return Optional.empty();
         } else if (to.owner.equals(self)) {
@@ -112,14 +123,28 @@ final class Forwarder {
         return destinationOf(query).map(to -> to.owner.name() + (to.owner.equals(self) ? ", this node" : ""));
     }
 
+    /** Empty if only this node can compute it. */
+    private static Optional<RunInputs> inputsOf(BoundQuery query) {
+        return query.execution() instanceof RunInputs inputs && !inputs.hasActed() && query.plan().isRepeatable()
+                ? Optional.of(inputs) : Optional.empty();
+    }
+
     private Optional<Destination> destinationOf(BoundQuery query) {
-        if (!(query.execution() instanceof RunInputs inputs)
-                || inputs.hasActed()
-                || !query.plan().isRepeatable()) {
-            return Optional.empty();
-        }
-        return division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
-                .map(tenant -> new Destination(tenant, owners.first(tenant), inputs));
+        return inputsOf(query).flatMap(inputs -> division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
+                .map(tenant -> new Destination(Optional.of(tenant), owners.first(tenant), inputs)));
+    }
+
+    /** There the runs of all nodes pay for one shape. It goes by the form, since nodes may differ in which literals they have seen vary. */
+    private Optional<Destination> keeperOfShapes(BoundQuery query) {
+        StatementForm form = query.plan().form();
+        return inputsOf(query)
+                .filter(_ -> rare.noteRun(form, environment.nanoTime()) && maintained.formOf(query).isPresent() && mayBeLarge(query))
+                .map(inputs -> new Destination(Optional.empty(), owners.ofStatement(new TenantHash(form.id())), inputs));
+    }
+
+    private boolean mayBeLarge(BoundQuery query) {
+        Snapshot at = query.scope().snapshot();
+        return query.requests().stream().mapToLong(request -> at.plan(request).rows()).sum() >= largeRows;
     }
 
     /** A small run would pass the shape by, and load its tenant. */
@@ -135,8 +160,8 @@ final class Forwarder {
 
     private Optional<Answer> ask(Destination to, SessionRun run) {
         RunningQuery running = run.query().running();
-        OwnerReply reply = running.whileForwarded(
-                () -> calls.ask(to.owner, to.tenant, (node, whole) -> request(run, to.inputs, node, whole), running));
+OwnerCalls.Request request = (node, whole) -> request(run, to.inputs, node, whole);
+OwnerReply reply = running.whileForwarded(() -> to.tenant.map(tenant -> calls.ask(to.owner, tenant, request, running)).orElseGet(() -> calls.askOnly(to.owner, request, running)));
         return switch (reply) {
             case OwnerReply.Rows(var rows, long workNanos, boolean small) -> {
                 answered.increment();
