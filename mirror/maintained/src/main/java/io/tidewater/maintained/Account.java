@@ -33,7 +33,7 @@ final class Account {
 
     private final Policy policy;
     private final Frequency frequency;
-private final boolean sumsAllRows;
+    private final boolean sumsAllRows;
     private long hits;
     private long misses;
     private long upkeepNanos;
@@ -60,7 +60,7 @@ private final boolean sumsAllRows;
 
     /** @param queries counts all that the node has had */
     Account(Policy policy, LongSupplier queries, boolean sumsAllRows) {
-this.sumsAllRows = sumsAllRows;
+        this.sumsAllRows = sumsAllRows;
         this.policy = policy;
         frequency = new Frequency(queries);
     }
@@ -141,8 +141,10 @@ this.sumsAllRows = sumsAllRows;
 
     /** DuckDB took this long for a run. Java might have taken less, so it raises only a common shape's savings. */
     synchronized void checked(long nanos) {
-// Its threads, and the nodes that a costly run is spread over, do not show in that time.
-if (!isCostly()) { timed(isCommon() ? nanos : Math.min(nanos, plainNanos)); }
+        // Its threads, and the nodes that a costly run is spread over, do not show in that time.
+        if (!isCostly()) {
+            timed(isCommon() ? nanos : Math.min(nanos, plainNanos));
+        }
     }
 
     private void timed(long nanos) {
@@ -167,8 +169,9 @@ if (!isCostly()) { timed(isCommon() ? nanos : Math.min(nanos, plainNanos)); }
     }
 
     private long maxCredit() {
-long scans = Math.max(policy.credit().toNanos() / WORTH_OF_A_COMMON_SCAN, isCostly() ? COSTLY_RUNS_SAVED * plainNanos : 0);
-return Math.max(scans * worthOfAScan(), advance);
+        long scans = Math.max(
+                policy.credit().toNanos() / WORTH_OF_A_COMMON_SCAN, isCostly() ? COSTLY_RUNS_SAVED * plainNanos : 0);
+        return Math.max(scans * worthOfAScan(), advance);
     }
 
     /** Cheap runs for small keys can start a build for all keys, whose rows may each take far longer than is usual. */

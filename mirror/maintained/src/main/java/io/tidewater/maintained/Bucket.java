@@ -75,5 +75,4 @@ record Bucket(Entries rows, Entries totals, int removals, long first, long last,
     Bucket renumbered(IntUnaryOperator groups) {
         return new Bucket(rows.renumbered(groups), totals.renumbered(groups), removals, first, last);
     }
-
 }

@@ -31,9 +31,9 @@ final class Cells {
         for (int i = 0; i < totals.size(); i++) {
             Shape.Total total = totals.get(i);
             counts[i] = total.filter().equals(Core.TRUE) && isNeverNull.test(total.argument()) ? 0 : ++last;
-int added = total.fold().addsFloats() ? FloatLimbs.COUNT : total.fold() == Fold.SUM ? 1 : 0;
-values[i] = added > 0 ? last + 1 : counts[i];
-last += added;
+            int added = total.fold().addsFloats() ? FloatLimbs.COUNT : total.fold() == Fold.SUM ? 1 : 0;
+            values[i] = added > 0 ? last + 1 : counts[i];
+            last += added;
         }
         int sums = last;
         for (int i = 0; i < totals.size(); i++) {
@@ -65,12 +65,17 @@ last += added;
             }
             columns[counts[total] - 1] = present;
         }
-if (fold.addsFloats()) {
- for (int limb = 0; limb < FloatLimbs.COUNT; limb++) { columns[values[total] - 1 + limb] = new long[encoded.length]; }
- for (int row = 0; row < encoded.length; row++) {
-   if (!Bits.get(absent, row) && !FloatLimbs.cut(ValueOrder.FLOATS.unrank(encoded[row]), columns, values[total] - 1, row)) { Bits.set(failed, row); }
- }
-} else if (fold != Fold.COUNT && fold != Fold.MAX && Bits.count(absent) == 0) {
+        if (fold.addsFloats()) {
+            for (int limb = 0; limb < FloatLimbs.COUNT; limb++) {
+                columns[values[total] - 1 + limb] = new long[encoded.length];
+            }
+            for (int row = 0; row < encoded.length; row++) {
+                if (!Bits.get(absent, row)
+                        && !FloatLimbs.cut(ValueOrder.FLOATS.unrank(encoded[row]), columns, values[total] - 1, row)) {
+                    Bits.set(failed, row);
+                }
+            }
+        } else if (fold != Fold.COUNT && fold != Fold.MAX && Bits.count(absent) == 0) {
             columns[values[total] - 1] = encoded;
         } else if (fold != Fold.COUNT) {
             long[] column = new long[encoded.length];
@@ -109,11 +114,12 @@ if (fold.addsFloats()) {
     }
 
     private long encoded(long[] all, int at, int total) {
-Shape.Total spec = totals.get(total);
-if (spec.fold().addsFloats()) {
- double sum = FloatLimbs.sum(all, at + values[total]).toFloat(spec.slot().type().is(Kind.FLOAT4));
- return encode(spec.fold() == Fold.FLOAT_SUM ? sum : sum / (double) all[at + counts[total]], total);
-}
+        Shape.Total spec = totals.get(total);
+        if (spec.fold().addsFloats()) {
+            double sum = FloatLimbs.sum(all, at + values[total])
+                    .toFloat(spec.slot().type().is(Kind.FLOAT4));
+            return encode(spec.fold() == Fold.FLOAT_SUM ? sum : sum / (double) all[at + counts[total]], total);
+        }
         long cell = all[at + values[total]];
         return spec.fold() == Fold.MAX ? ~cell : cell;
     }

@@ -22,13 +22,17 @@ record Edges(Recurring query, Snapshot at, Function<Split, TableRows> open) {
 
     void addTo(Map<Object, Wanted> byKey, TotalsState state) {
         RangeSet<Long> times = TreeRangeSet.create();
-        byKey.values().forEach(key -> key.ranges.forEach(range -> times.add(Range.closed(range.first(), range.last()))));
+        byKey.values()
+                .forEach(key -> key.ranges.forEach(range -> times.add(Range.closed(range.first(), range.last()))));
         for (Range<Long> range : times.asRanges()) {
             var rows = new JoinedTables(query.readers(new HeldKeys(byKey.keySet()), range.upperEndpoint()), open);
             rows.read(
                     Tables.of(at),
                     range.lowerEndpoint(),
-                    block -> add(Contributions.of(block, state.shape(), state.content(), rows.layout, state.cells()), range, byKey));
+                    block -> add(
+                            Contributions.of(block, state.shape(), state.content(), rows.layout, state.cells()),
+                            range,
+                            byKey));
         }
     }
 
@@ -51,7 +55,8 @@ record Edges(Recurring query, Snapshot at, Function<Split, TableRows> open) {
             }
             if (numbersPlusOne[groups[row]] == 0) {
                 // The row counts in a span's totals, so its group has a number.
-                numbersPlusOne[groups[row]] = wanted.partition.groups.known(rows.groups().at(row)) + 1;
+                numbersPlusOne[groups[row]] =
+                        wanted.partition.groups.known(rows.groups().at(row)) + 1;
             }
             int at = (numbersPlusOne[groups[row]] - 1) * (cells.length + 1);
             wanted.totals[at++]++;

@@ -1,7 +1,7 @@
 package io.tidewater.maintained;
 
-import java.util.function.IntUnaryOperator;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What rows add to their groups, side by side in one array. An entry has a time, a count of rows with its group's number,

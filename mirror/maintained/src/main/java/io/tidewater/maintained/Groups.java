@@ -1,6 +1,7 @@
 package io.tidewater.maintained;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import io.tidewater.dialect.value.Footprint;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -111,7 +112,8 @@ final class Groups {
             }
         }
         others = others == null ? new HashMap<>() : others;
-        return Objects.requireNonNullElse(ifNew == UNKNOWN ? others.get(tuple) : others.putIfAbsent(tuple, ifNew), ifNew);
+        return Objects.requireNonNullElse(
+                ifNew == UNKNOWN ? others.get(tuple) : others.putIfAbsent(tuple, ifNew), ifNew);
     }
 
     private int index(long low, long high, int ifNew) {
@@ -121,8 +123,10 @@ final class Groups {
                 return (int) (slots[at + 1] & ((1 << 28) - 1)) - 1;
             }
         }
-if (ifNew != UNKNOWN) {        slots[at] = low;
-        slots[at + 1] = (high << 28) | (ifNew + 1);}
+        if (ifNew != UNKNOWN) {
+            slots[at] = low;
+            slots[at + 1] = (high << 28) | (ifNew + 1);
+        }
         return ifNew;
     }
 

@@ -8,12 +8,9 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.ColumnVector;
-import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinedRows {
     final Layout layout;
- private final JoinedTables joined;
+    private final JoinedTables joined;
     private final List<TableReader> tables;
     private final List<TableReader> partners;
     private final TableReader first;
@@ -59,7 +56,7 @@ final class JoinedRows {
         first = tables.getFirst();
         partners = tables.subList(1, tables.size());
         joined = new JoinedTables(tables, allowance::open);
-layout = joined.layout;
+        layout = joined.layout;
     }
 
     Extent extent() {
@@ -188,5 +185,4 @@ layout = joined.layout;
                 .anyMatch(table ->
                         table.table.used().contains(slot) && table.columnId(slot) == table.columnIds.getFirst());
     }
-
 }

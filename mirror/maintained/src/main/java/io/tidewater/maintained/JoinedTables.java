@@ -44,10 +44,14 @@ final class JoinedTables {
             Slot pointer = partner.table.keyFrom().getFirst();
             if (partner.hasWindow()
                     && first.table.used().contains(pointer)
-                    && !pointer.type().kind().isFloat() && partner.nulls(1, 0).getFirst() instanceof LongVector) {
+                    && !pointer.type().kind().isFloat()
+                    && partner.nulls(1, 0).getFirst() instanceof LongVector) {
                 var keys = new LongSummaryStatistics();
                 rows(partner, at, floor, Filter.TRUE)
-                        .read(Filter.TRUE, block -> Arrays.stream(((LongVector) block.column(0)).values()).forEach(keys));
+                        .read(
+                                Filter.TRUE,
+                                block -> Arrays.stream(((LongVector) block.column(0)).values())
+                                        .forEach(keys));
                 int column = first.columnId(pointer);
                 return Filter.and(
                         Filter.above(column, new Value.OfLong(keys.getMin()), true),

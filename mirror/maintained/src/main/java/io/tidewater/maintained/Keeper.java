@@ -17,7 +17,9 @@ interface Keeper {
         List<@Nullable Object[]> rows(Question question, Evaluator evaluator, Edges edges);
 
         /** Whether that reads rows from the tables, and so may take a while. */
-        default boolean readsEdges(Question question) { return false; }
+        default boolean readsEdges(Question question) {
+            return false;
+        }
     }
 
     /** Takes in more of the rows, at the position that it stands at. A long build so never holds on to one snapshot. */

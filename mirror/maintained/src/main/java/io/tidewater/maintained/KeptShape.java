@@ -1,7 +1,5 @@
 package io.tidewater.maintained;
 
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.pgsql.PgException;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
@@ -10,6 +8,8 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -140,7 +140,7 @@ public final class KeptShape implements Upkeep.Listener {
         long start = environment.nanoTime();
         askedNanos = start;
         account.asked();
-reach.rate.noteRun(start);
+        reach.rate.noteRun(start);
         noteKeys(question, run);
         noteReach(question);
         // Otherwise the floor would pass the bound of a run that waits, which would then ask for a second shape.
@@ -162,8 +162,10 @@ reach.rate.noteRun(start);
                         run.moveOn().run();
                     }
                     long begun = run.query().workNanos();
-                    Optional<CompiledQuery.Result> rows = state != null && now.keys().cover(question)
-                            ? rowsInTurn(state, question, run) : Optional.empty();
+                    Optional<CompiledQuery.Result> rows =
+                            state != null && now.keys().cover(question)
+                                    ? rowsInTurn(state, question, run)
+                                    : Optional.empty();
                     if (rows.isPresent()) {
                         T answer = found.apply(rows.get());
                         account.hit(run.query().workNanos() - begun, environment.nanoTime());
@@ -276,8 +278,8 @@ reach.rate.noteRun(start);
 
     /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
     private CompiledQuery.@Nullable Result rows(Keeper.State state, Question question, Statement.Run run) {
-Evaluator evaluator = run.evaluator();
-var edges = new Edges(query, run.snapshot(), split -> node.openEdge(split, run.query()));
+        Evaluator evaluator = run.evaluator();
+        var edges = new Edges(query, run.snapshot(), split -> node.openEdge(split, run.query()));
         try {
             List<@Nullable Object[]> rows = state.rows(question, evaluator, edges);
             return rows == null ? null : lastSteps.get().finish(rows, evaluator);
@@ -328,7 +330,7 @@ var edges = new Edges(query, run.snapshot(), split -> node.openEdge(split, run.q
         account.scanStarted(costSoFar);
         long begun = run.query().workNanos();
         boolean answered = false;
-long least = 0;
+        long least = 0;
         try {
             considerIfDue(run.snapshot());
             T answer = plain.get();
@@ -338,16 +340,20 @@ long least = 0;
             least = leastCostAfter(e, run.snapshot());
             throw e;
         } finally {
-            account.scanEnded(costSoFar, Math.max(least, run.query().workNanos() - begun), answered, environment.nanoTime());
+            account.scanEnded(
+                    costSoFar, Math.max(least, run.query().workNanos() - begun), answered, environment.nanoTime());
             considerIfDue(run.snapshot());
         }
     }
 
     /** A scan that was refused, or ran out of time in a queue, has cost nothing and needs a shape all the more. */
     private long leastCostAfter(PgException failure, Snapshot at) {
-        boolean unserved = failure.state() == SqlState.QUERY_CANCELED || failure.state() == SqlState.INSUFFICIENT_RESOURCES;
+        boolean unserved =
+                failure.state() == SqlState.QUERY_CANCELED || failure.state() == SqlState.INSUFFICIENT_RESOURCES;
         return unserved && sumsAllRows() && query.holdsAt(at)
-                ? query.rowsToBuild(at, reach.floor(), node.policy.builds()) * node.policy.buildPerRow().toNanos() / 2
+                ? query.rowsToBuild(at, reach.floor(), node.policy.builds())
+                        * node.policy.buildPerRow().toNanos()
+                        / 2
                 : 0;
     }
 
@@ -410,7 +416,8 @@ long least = 0;
     ShapeBudget.Claim claim() {
         long now = environment.nanoTime();
         if (isRunning() && !isBuilding()) {
-            return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false, account.mayCostMore());
+            return new ShapeBudget.Claim(
+                    bytes(), account.scanCores(now), account.cores(), false, account.mayCostMore());
         }
         LastLife last = lastLife;
         LastLife expected = last != null && now - last.endedNanos < IDLE_NANOS
@@ -420,7 +427,8 @@ long least = 0;
                 Math.max(bytes(), expected.bytes),
                 account.scanCores(now),
                 expected.upkeepCores,
-                now - startedNanos < START_OF_BUILD_NANOS, account.mayCostMore());
+                now - startedNanos < START_OF_BUILD_NANOS,
+                account.mayCostMore());
     }
 
     private void keep(Upkeep started, boolean mayScan) {

@@ -1,16 +1,5 @@
 package io.tidewater.maintained;
 
-import io.tidewater.table.vector.Bits;
-import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.pgsql.PgException;
-import io.tidewater.executor.expression.NotCompilable;
-import io.tidewater.executor.expression.Evaluation;
-import io.tidewater.executor.expression.ExpressionCompiler;
-import io.tidewater.executor.expression.CompiledExpression;
-import io.tidewater.executor.vector.LongValues;
-import io.tidewater.executor.vector.StoredColumns;
-import io.tidewater.executor.vector.RowBatch;
-import io.tidewater.executor.vector.Vector;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
@@ -19,6 +8,17 @@ import io.tidewater.dialect.shape.TimeBuckets;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.engine.StoredValues;
+import io.tidewater.executor.expression.CompiledExpression;
+import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.executor.expression.ExpressionCompiler;
+import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.RowBatch;
+import io.tidewater.executor.vector.StoredColumns;
+import io.tidewater.executor.vector.Vector;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
@@ -121,8 +121,11 @@ final class Layout {
             long[] ranks = new long[block.size()];
             long[] nulls = Bits.allocate(ranks.length);
             for (int row = 0; row < ranks.length; row++) {
-                if (floats.isNull(row)) { Bits.set(nulls, row); } else {
-                ranks[row] = ValueOrder.FLOATS.rank(Double.doubleToLongBits(floats.getDouble(row))); }
+                if (floats.isNull(row)) {
+                    Bits.set(nulls, row);
+                } else {
+                    ranks[row] = ValueOrder.FLOATS.rank(Double.doubleToLongBits(floats.getDouble(row)));
+                }
             }
             return new Longs(new LongVector(ranks, nulls), null);
         }
@@ -144,7 +147,11 @@ final class Layout {
     /** Floats seldom repeat, so numbering their inputs would save nothing. Null if a row fails. */
     private @Nullable Vector byColumn(RowBlock block, Expr value) {
         List<Slot> slots = value.slots().stream().distinct().toList();
-        var rows = new RowBatch(block.size(), slots.stream().map(slot -> StoredColumns.read(column(block, slot), slot.type())).toList());
+        var rows = new RowBatch(
+                block.size(),
+                slots.stream()
+                        .map(slot -> StoredColumns.read(column(block, slot), slot.type()))
+                        .toList());
         try {
             return compiled.computeIfAbsent(value, _ -> new ExpressionCompiler().compile(value, slots::indexOf))
                     .evaluate(rows, new Evaluation(Evaluator.OF_CONSTANTS));

@@ -1,15 +1,11 @@
 package io.tidewater.maintained;
 
-import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.split.Split;
-import io.tidewater.scan.run.TableRows;
-import io.tidewater.base.Gauges;
-import java.util.concurrent.Semaphore;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.Translation;
@@ -17,7 +13,10 @@ import io.tidewater.dialect.plan.PlanKey;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.run.TableRows;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.TableSchema;
 import java.lang.ref.WeakReference;
 import java.util.Comparator;
@@ -30,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,7 +64,7 @@ public final class MaintainedQueries implements AutoCloseable {
     final ShapeBudget budget;
     final LongAdder queries = new LongAdder();
 
-final LongAdder edgeScans = new LongAdder();
+    final LongAdder edgeScans = new LongAdder();
 
     /** The runs that may read their {@link Edges} at once. */
     final Semaphore edgeReaders = new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), true);
@@ -146,8 +146,10 @@ final LongAdder edgeScans = new LongAdder();
 
     public void register(Metrics metrics) {
         metrics.watch("maintained_edge_scans", edgeScans::sum);
-metrics.watch(Gauges.SHAPES, running::size);
-metrics.watch(Gauges.SHAPE_BUILDS, () -> running.stream().filter(KeptShape::isBuilding).count());
+        metrics.watch(Gauges.SHAPES, running::size);
+        metrics.watch(
+                Gauges.SHAPE_BUILDS,
+                () -> running.stream().filter(KeptShape::isBuilding).count());
         metrics.watch(
                 "maintained_bytes",
                 () -> running.stream().mapToLong(KeptShape::bytes).sum());
@@ -162,9 +164,9 @@ metrics.watch(Gauges.SHAPE_BUILDS, () -> running.stream().filter(KeptShape::isBu
     }
 
     TableRows openEdge(Split split, Cancellation run) {
-edgeScans.increment();
-return new TableRows(split, mirror.splitRunner().orElseThrow().caches(), run);
-}
+        edgeScans.increment();
+        return new TableRows(split, mirror.splitRunner().orElseThrow().caches(), run);
+    }
 
     KeptShape newShape(Recurring query) {
         return new KeptShape(ids.incrementAndGet(), query, this);

@@ -1,12 +1,12 @@
 package io.tidewater.maintained;
 
-import java.util.function.IntUnaryOperator;
 import io.tidewater.base.Work;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class Partition {
     final Rollup.@Nullable View rollup;
     private final Entries.Form form;
     private final List<Bucket> buckets;
- private final Spans spans;
+    private final Spans spans;
     private final @Nullable Object[] tuples;
     private final int groupCount;
     private final int failedGroup;
@@ -45,7 +45,7 @@ final class Partition {
 
     /** Takes over the list. */
     private Partition(Entries.Form form, Groups groups, List<Bucket> buckets, Spans spans) {
-this.spans = spans;
+        this.spans = spans;
         this.form = form;
         this.groups = groups;
         this.buckets = buckets;
@@ -59,7 +59,10 @@ this.spans = spans;
             heap += bucket.bytes();
             count += bucket.size();
         }
-for (Spans.Span span : spans.all()) { heap += span.totals().bytes(); count += span.totals().size(); }
+        for (Spans.Span span : spans.all()) {
+            heap += span.totals().bytes();
+            count += span.totals().size();
+        }
         bytes = heap;
         entries = count;
     }
@@ -69,12 +72,18 @@ for (Spans.Span span : spans.all()) { heap += span.totals().bytes(); count += sp
     }
 
     /** About how many it stands for. */
-    long rows() { return hasSpans() ? spans.rows() : entries; }
+    long rows() {
+        return hasSpans() ? spans.rows() : entries;
+    }
 
-    boolean hasSpans() { return !spans.all().isEmpty(); }
+    boolean hasSpans() {
+        return !spans.all().isEmpty();
+    }
 
     /** The times within the bounds that {@link #totals} leaves out. */
-    List<Spans.Range> edges(long from, long to) { return spans.edges(from, to); }
+    List<Spans.Range> edges(long from, long to) {
+        return spans.edges(from, to);
+    }
 
     /** See {@link Groups#failed}. */
     int failedGroup() {
@@ -93,7 +102,7 @@ for (Spans.Span span : spans.all()) { heap += span.totals().bytes(); count += sp
         for (Bucket bucket : buckets) {
             bucket.addTo(totals, from, to);
         }
-spans.addTo(totals, from, to);
+        spans.addTo(totals, from, to);
         return totals;
     }
 
@@ -146,9 +155,9 @@ spans.addTo(totals, from, to);
 
     /** Itself, unless much of what it holds is below the floor. */
     Partition above(long floor) {
-if (hasSpans()) {
- return spans.all().getFirst().last() >= floor ? this : inSpansPlus(new Entries(form), floor, spans.least());
-}
+        if (hasSpans()) {
+            return spans.all().getFirst().last() >= floor ? this : inSpansPlus(new Entries(form), floor, spans.least());
+        }
         Bucket oldest = buckets.getFirst();
         if (oldest.first() / 2 + oldest.last() / 2 >= floor) {
             return this;
@@ -214,7 +223,9 @@ if (hasSpans()) {
         return parts;
     }
 
-private Partition with(List<Bucket> next) { return with(next, Spans.NONE); }
+    private Partition with(List<Bucket> next) {
+        return with(next, Spans.NONE);
+    }
 
     /** Forgets the groups that have no entries, once they are the most. */
     private Partition with(List<Bucket> next, Spans nextSpans) {
@@ -223,10 +234,9 @@ private Partition with(List<Bucket> next) { return with(next, Spans.NONE); }
             return same;
         }
         Groups fewer = groups.emptied();
-IntUnaryOperator numbers = group -> fewer.number(same.tuple(group));
-        List<Bucket> renumbered = next.stream()
-                .map(bucket -> bucket.renumbered(numbers))
-                .toList();
+        IntUnaryOperator numbers = group -> fewer.number(same.tuple(group));
+        List<Bucket> renumbered =
+                next.stream().map(bucket -> bucket.renumbered(numbers)).toList();
         return new Partition(form, fewer, renumbered, nextSpans.renumbered(numbers));
     }
 }

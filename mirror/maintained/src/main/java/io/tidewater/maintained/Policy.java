@@ -42,7 +42,9 @@ public record Policy(
             int groupsPerStep,
             Duration round,
             Duration checkpointPeriod,
-            long firstRowsRead, long spanRows, int spans) {
+            long firstRowsRead,
+            long spanRows,
+            int spans) {
         public static final Builds USUAL =
                 new Builds(50_000_000, 8, 32, Duration.ofSeconds(2), Duration.ofSeconds(10), 16_000_000, 250_000, 128);
     }

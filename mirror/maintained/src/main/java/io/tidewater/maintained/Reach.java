@@ -33,12 +33,13 @@ final class Reach {
     private long sinceNanos;
 
     /** @param isCostly see {@link Account#isCostly} */
-synchronized void note(Question question, boolean isCostly, long nanos) {
+    synchronized void note(Question question, boolean isCostly, long nanos) {
         long from = question.from();
         while (!question.isAlignedTo(GRAINS[grain])) {
             grain++;
         }
-        if (runs >= RUNS_PER_ROUND && nanos - sinceNanos >= (isCostly && rate.perSecond() < 2 ? SLOW_ROUND_NANOS : ROUND_NANOS)) {
+        if (runs >= RUNS_PER_ROUND
+                && nanos - sinceNanos >= (isCostly && rate.perSecond() < 2 ? SLOW_ROUND_NANOS : ROUND_NANOS)) {
             lastRound = thisRound();
             runs = 0;
         }

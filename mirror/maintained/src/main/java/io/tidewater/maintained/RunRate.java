@@ -10,7 +10,8 @@ public final class RunRate {
 
     public synchronized void noteRun(long nanos) {
         if (hasRun) {
-            perSecond = perSecond * Math.exp(Math.min(0, lastNanos - nanos) / 1e9 / MEMORY_SECONDS) + 1 / MEMORY_SECONDS;
+            perSecond =
+                    perSecond * Math.exp(Math.min(0, lastNanos - nanos) / 1e9 / MEMORY_SECONDS) + 1 / MEMORY_SECONDS;
         }
         hasRun = true;
         lastNanos = nanos;

@@ -40,7 +40,12 @@ record Spans(List<Span> all, int least) {
             for (int entry = 0; entry < other.totals.size(); entry++) {
                 longer.add(other.totals, entry, other.totals.group(entry));
             }
-            return new Span(Math.min(first, other.first), Math.max(last, other.last), rows + other.rows, longer, nettedSize)
+            return new Span(
+                            Math.min(first, other.first),
+                            Math.max(last, other.last),
+                            rows + other.rows,
+                            longer,
+                            nettedSize)
                     .tidied();
         }
 
@@ -91,10 +96,12 @@ record Spans(List<Span> all, int least) {
                 .toArray();
         int step = target / stride;
         return LongStream.concat(
-                        all.stream().flatMapToLong(span -> span.first == Long.MIN_VALUE
-                                ? LongStream.of(span.last)
-                                : LongStream.of(span.first - 1, span.last)),
-                        IntStream.iterate(step - 1, i -> i < fresh.length, i -> i + step).mapToLong(i -> fresh[i]))
+                        all.stream()
+                                .flatMapToLong(span -> span.first == Long.MIN_VALUE
+                                        ? LongStream.of(span.last)
+                                        : LongStream.of(span.first - 1, span.last)),
+                        IntStream.iterate(step - 1, i -> i < fresh.length, i -> i + step)
+                                .mapToLong(i -> fresh[i]))
                 .sorted()
                 .distinct()
                 .toArray();
@@ -112,7 +119,9 @@ record Spans(List<Span> all, int least) {
             places[entry] = place(ends, more.time(entry));
             counts[places[entry]]++;
         }
-        Entries[] totals = Arrays.stream(counts).mapToObj(count -> new Entries(more.form, count)).toArray(Entries[]::new);
+        Entries[] totals = Arrays.stream(counts)
+                .mapToObj(count -> new Entries(more.form, count))
+                .toArray(Entries[]::new);
         long[] rows = new long[counts.length];
         long[] firsts = new long[counts.length];
         long[] lasts = new long[counts.length];
@@ -151,8 +160,11 @@ record Spans(List<Span> all, int least) {
     }
 
     Spans renumbered(IntUnaryOperator groups) {
-        return new Spans(all.stream()
-                .map(span -> new Span(span.first, span.last, span.rows, span.totals.renumbered(groups), span.nettedSize))
-                .toList(), least);
+        return new Spans(
+                all.stream()
+                        .map(span -> new Span(
+                                span.first, span.last, span.rows, span.totals.renumbered(groups), span.nettedSize))
+                        .toList(),
+                least);
     }
 }

@@ -42,8 +42,8 @@ final class TableReader {
         Stream<Expr> narrowing = ofKeys.stream()
                 .filter(condition -> table.outer().isEmpty() && ScanConditions.isExact(table.scan(), condition));
         Stream<Expr> upper = windowValue.filter(_ -> ceiling < Long.MAX_VALUE).stream()
- .map(value -> Comparison.AT_MOST.apply(value, new Expr.Constant(ceiling, value.type())));
-own = filterOf(Streams.concat(table.filter().stream(), narrowing, upper).toList());
+                .map(value -> Comparison.AT_MOST.apply(value, new Expr.Constant(ceiling, value.type())));
+        own = filterOf(Streams.concat(table.filter().stream(), narrowing, upper).toList());
     }
 
     int keyWidth() {

@@ -46,8 +46,8 @@ final class TotalsKeeper implements Keeper {
     private Iterator<Object> sweep = Collections.emptyIterator();
     private long floor = Long.MIN_VALUE;
     private long bytes;
- private long heldRows;
- private boolean hasSpans;
+    private long heldRows;
+    private boolean hasSpans;
     private long waitingRows;
     private long waitingBytes;
 
@@ -88,7 +88,9 @@ final class TotalsKeeper implements Keeper {
 
     @Override
     public void advance(Tables from, Snapshot to, long newFloor) {
-if (hasSpans && allowance.needsRows(bytesOfRows())) { throw new RebuildException(); }
+        if (hasSpans && allowance.needsRows(bytesOfRows())) {
+            throw new RebuildException();
+        }
         floor = newFloor;
         rows.changes(from, to, floor, block -> add(block, -1), block -> add(block, 1));
         flush();
@@ -220,10 +222,7 @@ if (hasSpans && allowance.needsRows(bytesOfRows())) { throw new RebuildException
     }
 
     private void flush() {
-        drafts.forEach((key, draft) -> put(
-                key,
-                draft.isNew ? null : draft.before,
-                grown(key, draft)));
+        drafts.forEach((key, draft) -> put(key, draft.isNew ? null : draft.before, grown(key, draft)));
         drafts.clear();
         waitingRows = 0;
         waitingBytes = 0;
@@ -235,7 +234,8 @@ if (hasSpans && allowance.needsRows(bytesOfRows())) { throw new RebuildException
             return draft.before.summedWith(draft.entries);
         } else if (draft.before.hasSpans() || suitsSpans(key, draft.before.rows() + draft.entries.size())) {
             hasSpans = true;
-            return draft.before.inSpansPlus(draft.entries, floor, allowance.builds().spans());
+            return draft.before.inSpansPlus(
+                    draft.entries, floor, allowance.builds().spans());
         }
         return draft.before.plus(draft.entries, floor);
     }

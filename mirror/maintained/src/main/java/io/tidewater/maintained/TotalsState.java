@@ -1,6 +1,5 @@
 package io.tidewater.maintained;
 
-import java.util.HashMap;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
@@ -9,6 +8,7 @@ import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.value.Footprint;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ record TotalsState(
         if (question.from() < floor || !question.isAlignedTo(cells.form.grain()) || hasFailedKey(question)) {
             return null;
         }
-Summary summary = summary(question, edges);
+        Summary summary = summary(question, edges);
         if (summary == null || (content.deciding() < shown() && !areDistinct(summary))) {
             return null;
         }

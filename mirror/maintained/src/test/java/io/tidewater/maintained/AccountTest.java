@@ -11,19 +11,19 @@ class AccountTest {
     private static final long MILLI = Duration.ofMillis(1).toNanos();
 
     private static final Policy POLICY = new Policy(
-                    1 << 30,
-                    4,
-                    0,
-                    8,
-                    Duration.ofMillis(50),
-                    Duration.ofNanos(100),
-                    100,
-                    Duration.ofSeconds(5),
-                    Duration.ZERO,
-                    Policy.Builds.USUAL);
+            1 << 30,
+            4,
+            0,
+            8,
+            Duration.ofMillis(50),
+            Duration.ofNanos(100),
+            100,
+            Duration.ofSeconds(5),
+            Duration.ZERO,
+            Policy.Builds.USUAL);
 
-private long queries;
-private Account account = new Account(POLICY, () -> queries, false);
+    private long queries;
+    private Account account = new Account(POLICY, () -> queries, false);
     private long now;
 
     AccountTest() {
@@ -113,7 +113,9 @@ private Account account = new Account(POLICY, () -> queries, false);
         account.started();
         account.worked(MILLI, true, now);
         assertThat(account.worked(30_000 * MILLI, false, now)).isTrue();
-        assertThat(account.worked(60_000 * MILLI, false, now)).as("but not for ever").isFalse();
+        assertThat(account.worked(60_000 * MILLI, false, now))
+                .as("but not for ever")
+                .isFalse();
     }
 
     private void scan(int runs, long nanos) {

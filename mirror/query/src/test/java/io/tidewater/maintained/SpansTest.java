@@ -26,27 +26,43 @@ class SpansTest {
     private static final String OF_ORDERS = WINDOW.formatted("o.at");
     private static final List<String> QUERIES = List.of(
             "SELECT count(*), sum(amount), sum(amount::float4) FROM orders o WHERE " + OF_ORDERS,
-            "SELECT status, count(DISTINCT account), avg(amount::float8 / 7) FROM orders o WHERE %s GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS),
-            "SELECT account, sum(amount::float8 * 0.031 - 1) FROM orders o WHERE %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3".formatted(OF_ORDERS),
-            "SELECT date_trunc('minute', at), id, count(*) FROM orders o WHERE %s GROUP BY 1, 2 ORDER BY 1, 2".formatted(OF_ORDERS),
+            "SELECT status, count(DISTINCT account), avg(amount::float8 / 7) FROM orders o WHERE %s GROUP BY 1 ORDER BY 1"
+                    .formatted(OF_ORDERS),
+            "SELECT account, sum(amount::float8 * 0.031 - 1) FROM orders o WHERE %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"
+                    .formatted(OF_ORDERS),
+            "SELECT date_trunc('minute', at), id, count(*) FROM orders o WHERE %s GROUP BY 1, 2 ORDER BY 1, 2"
+                    .formatted(OF_ORDERS),
             "SELECT sum(100 / (id - 40)) FROM orders o WHERE " + OF_ORDERS,
-            "SELECT l.sku, sum(l.price) FROM lines l JOIN orders o ON o.id = l.order_id WHERE %s GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS),
-            "SELECT o.status, count(*) FROM lines l LEFT JOIN orders o ON o.id = l.order_id WHERE %s GROUP BY 1 ORDER BY 1".formatted(WINDOW.formatted("l.at")),
+            "SELECT l.sku, sum(l.price) FROM lines l JOIN orders o ON o.id = l.order_id WHERE %s GROUP BY 1 ORDER BY 1"
+                    .formatted(OF_ORDERS),
+            "SELECT o.status, count(*) FROM lines l LEFT JOIN orders o ON o.id = l.order_id WHERE %s GROUP BY 1 ORDER BY 1"
+                    .formatted(WINDOW.formatted("l.at")),
             "SELECT rush, sum(qty) FROM orders WHERE due >= ?::date + 1 AND due < ?::date + 3 GROUP BY 1 ORDER BY 1",
-            "SELECT status, sum(amount) FROM orders o WHERE %s AND qty = ?::int GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS),
-            "SELECT status, sum(amount) FROM orders o WHERE %s AND qty IN (1, ?::int) GROUP BY 1 ORDER BY 1".formatted(OF_ORDERS));
+            "SELECT status, sum(amount) FROM orders o WHERE %s AND qty = ?::int GROUP BY 1 ORDER BY 1"
+                    .formatted(OF_ORDERS),
+            "SELECT status, sum(amount) FROM orders o WHERE %s AND qty IN (1, ?::int) GROUP BY 1 ORDER BY 1"
+                    .formatted(OF_ORDERS));
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("io.tidewater.maintained.MaintainedDifferentialTest#seeds")
     void everyWindowHasTheAnswerOfAScan(long seed, @TempDir Path dir) throws SQLException {
         var random = new Random(seed);
         var history = new ShopHistory(random, seed % 3 == 0 ? 200 : 1200);
-        var builds = new Policy.Builds(Long.MAX_VALUE, 2, 1, Duration.ZERO, Duration.ofSeconds(1), 200, 1 + 40 * (seed % 3), 3 + 4 * (int) (seed % 3));
+        var builds = new Policy.Builds(
+                Long.MAX_VALUE,
+                2,
+                1,
+                Duration.ZERO,
+                Duration.ofSeconds(1),
+                200,
+                1 + 40 * (seed % 3),
+                3 + 4 * (int) (seed % 3));
         var none = new Policy(0, 1, 0, 1, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, Duration.ZERO, builds);
         var skipped = new AtomicLong();
         var clock = new SkippingClock(skipped);
         try (MirrorFollower mirror = history.follower();
-                var node = new ShapedNode(dir.resolve("a"), mirror, new MemoryStore(), ShapedNode.eager(builds), clock);
+                var node =
+                        new ShapedNode(dir.resolve("a"), mirror, new MemoryStore(), ShapedNode.eager(builds), clock);
                 var scanning = new ShapedNode(dir.resolve("b"), mirror, new MemoryStore(), none, clock);
                 Connection kept = node.connect("live");
                 Connection scanned = scanning.connect("live")) {
@@ -72,7 +88,7 @@ class SpansTest {
             assertThat(node.shapes.reports())
                     .filteredOn(report -> report.reason().startsWith("it was dropped"))
                     .allMatch(report -> report.reason().endsWith("a schema changed"));
-assertThat(node.shapes.edgeScans.sum()).isPositive();
+            assertThat(node.shapes.edgeScans.sum()).isPositive();
         }
     }
 }

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * meanwhile, so it may last as long as that takes without filling the source's disk.
  *
  * <p>With the portal it ends early, once the indexes have been complete for a while, and the query nodes have loaded their tenants.
+ * It then waits a few minutes at most for them to stop building shapes.
  *
  * @param indexedAfterSeconds when the indexes last changed
  * @param bytesWritten to the store, by all nodes
@@ -46,6 +47,7 @@ record Training(
     private static final int MOST_ANALYSTS = 200;
     private static final Duration PROGRESS = Duration.ofSeconds(10);
     private static final long SETTLED = 25 * Micros.SECOND;
+    private static final long MOST_FOR_SHAPES = 180 * Micros.SECOND;
 
     static Training run(Cluster cluster, Workload measured, Facts facts, RunOptions options, Consumer<String> wrong) {
         System.out.println("Training for " + options.training().toSeconds() + " s.");
@@ -72,6 +74,9 @@ record Training(
         portal.ifPresent(visitors -> visitors.begin(start, RowClock.stoppedAt(facts.historyEnd())));
         var indexes = new Indexes(false, "");
         long changed = start;
+        long unready = start;
+        long shaped = start;
+        long mostShapes = 0;
         boolean isDone = false;
         while (Micros.now() < end && !isDone) {
             Micros.sleepUntil(Math.min(end, Micros.now() + Micros.of(PROGRESS)));
@@ -80,13 +85,16 @@ record Training(
             changed = indexes.equals(before) ? changed : Micros.now();
             System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes.description);
             if (portal.isPresent()) {
-                long toLoad = cluster.status().nodes().stream()
-                        .mapToLong(node -> node.gauges()
-                                .getOrDefault(Gauges.TENANTS_TO_LOAD, 0)
-                                .longValue())
-                        .sum();
-                System.out.printf("        %s; %,d tenants to load%n", visits.progress(PROGRESS), toLoad);
-                isDone = indexes.areComplete && toLoad == 0 && Micros.now() > changed + SETTLED;
+                ClusterStatus status = cluster.status();
+                long toLoad = total(status, Gauges.TENANTS_TO_LOAD);
+                long shapes = total(status, Gauges.SHAPES);
+                shaped = shapes > mostShapes || total(status, Gauges.SHAPE_BUILDS) > 0 ? Micros.now() : shaped;
+                mostShapes = Math.max(mostShapes, shapes);
+                System.out.printf(
+                        "        %s; %,d tenants to load; %d shapes%n", visits.progress(PROGRESS), toLoad, shapes);
+                boolean isReady = indexes.areComplete && toLoad == 0 && Micros.now() > changed + SETTLED;
+                unready = isReady ? unready : Micros.now();
+                isDone = isReady && Micros.now() > Math.min(shaped + SETTLED, unready + MOST_FOR_SHAPES);
             }
         }
         portal.ifPresent(PortalCrowd::stop);
@@ -102,6 +110,12 @@ record Training(
                 Timeline.peak(ends.subList(1, 2), ClusterStatus::storeBytes),
                 Figures.waits(Stream.concat(readings.reads().stream(), visits.dashboards())),
                 HistoryFigures.of(historians.asked().stream()));
+    }
+
+    private static long total(ClusterStatus status, String gauge) {
+        return status.nodes().stream()
+                .mapToLong(node -> node.gauges().getOrDefault(gauge, 0).longValue())
+                .sum();
     }
 
     private record Indexes(boolean areComplete, String description) {

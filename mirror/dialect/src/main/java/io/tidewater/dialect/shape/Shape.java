@@ -73,7 +73,9 @@ public record Shape(
         MIN,
         MAX;
 
-        public boolean addsFloats() { return this == FLOAT_SUM || this == FLOAT_AVG; }
+        public boolean addsFloats() {
+            return this == FLOAT_SUM || this == FLOAT_AVG;
+        }
     }
 
     /** The first rows by a slot, each with the used slots of the one table. */

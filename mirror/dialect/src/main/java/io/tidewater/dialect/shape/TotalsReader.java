@@ -116,8 +116,8 @@ final class TotalsReader {
         Shape.Fold fold = switch (aggregate.function()) {
             case COUNT -> Shape.Fold.COUNT;
             case SUM -> Shape.Fold.SUM;
-case FLOAT_SUM -> Shape.Fold.FLOAT_SUM;
-case FLOAT_AVG -> Shape.Fold.FLOAT_AVG;
+            case FLOAT_SUM -> Shape.Fold.FLOAT_SUM;
+            case FLOAT_AVG -> Shape.Fold.FLOAT_AVG;
             case MIN, BOOL_AND -> Shape.Fold.MIN;
             case MAX, BOOL_OR -> Shape.Fold.MAX;
             default ->
@@ -125,7 +125,7 @@ case FLOAT_AVG -> Shape.Fold.FLOAT_AVG;
                         "it has an aggregate other than count, sum and avg of numbers, and min and max of numbers and times");
         };
         unless(!aggregate.clauses().distinct(), "it has an aggregate with DISTINCT other than count");
-unless(!aggregate.takesFloatsInTurn(), "it adds floats in a given order");
+        unless(!aggregate.takesFloatsInTurn(), "it adds floats in a given order");
         unless(aggregate.arguments().size() <= 1, "it has a statistical aggregate");
         Expr argument = aggregate.arguments().isEmpty()
                 ? Core.TRUE

@@ -137,7 +137,8 @@ public final class OwnerCalls {
             return reply == null ? pending : new CompletableFuture<>();
         }
 
-boolean hasEnded() { return reply != null;
+        boolean hasEnded() {
+            return reply != null;
         }
 
         boolean mayAnswer() {
@@ -153,7 +154,9 @@ boolean hasEnded() { return reply != null;
         }
 
         @Override
-        public void close() { pending.cancel(false); }
+        public void close() {
+            pending.cancel(false);
+        }
     }
 
     /** One whose time and work are noted, for choosing owners and hedges. */
@@ -161,7 +164,10 @@ boolean hasEnded() { return reply != null;
         private final TenantHash tenant;
         private final long startNanos = environment.nanoTime();
 
-        TenantCall(QueryPeer node, TenantHash tenant, Request request) { super(node, request); this.tenant = tenant; }
+        TenantCall(QueryPeer node, TenantHash tenant, Request request) {
+            super(node, request);
+            this.tenant = tenant;
+        }
 
         @Override
         void look() {
@@ -175,7 +181,9 @@ boolean hasEnded() { return reply != null;
             }
         }
 
-        boolean isLate() { return elapsedNanos() > owners.hedgeNanos(tenant); }
+        boolean isLate() {
+            return elapsedNanos() > owners.hedgeNanos(tenant);
+        }
 
         private long elapsedNanos() {
             return environment.nanoTime() - startNanos;
@@ -183,8 +191,10 @@ boolean hasEnded() { return reply != null;
 
         @Override
         public void close() {
-super.close();
-if (!hasEnded() && isLate()) { owners.noteTime(node, tenant, elapsedNanos(), false); }
+            super.close();
+            if (!hasEnded() && isLate()) {
+                owners.noteTime(node, tenant, elapsedNanos(), false);
+            }
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.tidewater.query.owner;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import io.tidewater.base.Environment;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
@@ -9,9 +7,11 @@ import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,5 @@
 package io.tidewater.query.server;
 
-import io.tidewater.base.Settings;
-import io.tidewater.base.Environment;
-import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.query.activity.StatementForm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -12,7 +8,9 @@ import com.google.common.collect.MapMaker;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.dialect.Execution;
@@ -20,6 +18,7 @@ import io.tidewater.engine.Answer;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.pgsql.settings.SettingDefinition;
+import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.owner.Division;
 import io.tidewater.query.owner.OwnerCalls;
 import io.tidewater.query.owner.OwnerReply;
@@ -27,6 +26,7 @@ import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.owner.Owners;
 import io.tidewater.query.owner.TenantHash;
 import io.tidewater.query.owner.ThisNode;
+import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class Forwarder {
     private static final int MOST_CHARACTERS = 256 << 10;
 
     /** @param tenant empty if the owner is the statement's */
- private record Destination(Optional<TenantHash> tenant, QueryPeer owner, RunInputs inputs) {}
+    private record Destination(Optional<TenantHash> tenant, QueryPeer owner, RunInputs inputs) {}
 
     /** @param told the nodes that have been sent its definition */
     private record SentPlan(HashCode digest, Set<QueryPeer> told) {}
@@ -58,15 +58,15 @@ final class Forwarder {
 
     private final QueryPeers peers;
     private final ThisNode self;
-private final Environment environment;
+    private final Environment environment;
     private final Division division;
     private final Owners owners;
     private final OwnerCalls calls;
     private final QueryEngine engine;
     private final MaintainedAnswers maintained;
     private final List<SettingDefinition> routeSettings;
-private final RareStatements rare = new RareStatements();
-private final long largeRows;
+    private final RareStatements rare = new RareStatements();
+    private final long largeRows;
     private final Counter answered;
     private final Counter declined;
     private final Map<QueryPlan, SentPlan> sent = new MapMaker().weakKeys().makeMap();
@@ -88,10 +88,10 @@ private final long largeRows;
         this.division = division;
         this.engine = engine;
         this.maintained = maintained;
-environment = context.environment();
+        environment = context.environment();
         owners = new Owners(self, peers, environment);
         calls = new OwnerCalls(owners, environment, context.metrics());
-largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
+        largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
         routeSettings = Router.settings(context);
         answered = context.metrics().counter("owner_answers");
         declined = context.metrics().counter("owner_declines");
@@ -125,26 +125,36 @@ largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
 
     /** Empty if only this node can compute it. */
     private static Optional<RunInputs> inputsOf(BoundQuery query) {
-        return query.execution() instanceof RunInputs inputs && !inputs.hasActed() && query.plan().isRepeatable()
-                ? Optional.of(inputs) : Optional.empty();
+        return query.execution() instanceof RunInputs inputs
+                        && !inputs.hasActed()
+                        && query.plan().isRepeatable()
+                ? Optional.of(inputs)
+                : Optional.empty();
     }
 
     private Optional<Destination> destinationOf(BoundQuery query) {
-        return inputsOf(query).flatMap(inputs -> division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
-                .map(tenant -> new Destination(Optional.of(tenant), owners.first(tenant), inputs)));
+        return inputsOf(query)
+                .flatMap(inputs -> division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
+                        .map(tenant -> new Destination(Optional.of(tenant), owners.first(tenant), inputs)));
     }
 
     /** There the runs of all nodes pay for one shape. It goes by the form, since nodes may differ in which literals they have seen vary. */
     private Optional<Destination> keeperOfShapes(BoundQuery query) {
         StatementForm form = query.plan().form();
         return inputsOf(query)
-                .filter(_ -> rare.noteRun(form, environment.nanoTime()) && maintained.formOf(query).isPresent() && mayBeLarge(query))
-                .map(inputs -> new Destination(Optional.empty(), owners.ofStatement(new TenantHash(form.id())), inputs));
+                .filter(_ -> rare.noteRun(form, environment.nanoTime())
+                        && maintained.formOf(query).isPresent()
+                        && mayBeLarge(query))
+                .map(inputs ->
+                        new Destination(Optional.empty(), owners.ofStatement(new TenantHash(form.id())), inputs));
     }
 
     private boolean mayBeLarge(BoundQuery query) {
         Snapshot at = query.scope().snapshot();
-        return query.requests().stream().mapToLong(request -> at.plan(request).rows()).sum() >= largeRows;
+        return query.requests().stream()
+                        .mapToLong(request -> at.plan(request).rows())
+                        .sum()
+                >= largeRows;
     }
 
     /** A small run would pass the shape by, and load its tenant. */
@@ -160,8 +170,10 @@ largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
 
     private Optional<Answer> ask(Destination to, SessionRun run) {
         RunningQuery running = run.query().running();
-OwnerCalls.Request request = (node, whole) -> request(run, to.inputs, node, whole);
-OwnerReply reply = running.whileForwarded(() -> to.tenant.map(tenant -> calls.ask(to.owner, tenant, request, running)).orElseGet(() -> calls.askOnly(to.owner, request, running)));
+        OwnerCalls.Request request = (node, whole) -> request(run, to.inputs, node, whole);
+        OwnerReply reply = running.whileForwarded(() -> to.tenant
+                .map(tenant -> calls.ask(to.owner, tenant, request, running))
+                .orElseGet(() -> calls.askOnly(to.owner, request, running)));
         return switch (reply) {
             case OwnerReply.Rows(var rows, long workNanos, boolean small) -> {
                 answered.increment();

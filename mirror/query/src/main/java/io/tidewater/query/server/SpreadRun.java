@@ -63,7 +63,7 @@ final class SpreadRun implements Spreading {
                 break;
             }
             DividedPlan plan = parts.plan();
-long before = query.running().nanosElsewhere();
+            long before = query.running().nanosElsewhere();
             try {
                 List<Batch> rows = node.fragments()
                         .run(
@@ -72,8 +72,12 @@ long before = query.running().nanosElsewhere();
                                 parts.affinity(),
                                 query.scope().settings().getDuration("statement_timeout"),
                                 query.running());
-// Its wait counts once already, and the other nodes have worked for about as long.
-query.running().noteWorkOfOwner((Math.min(parts.count(), node.fragments().nodes()) - 1) * (query.running().nanosElsewhere() - before), false);
+                // Its wait counts once already, and the other nodes have worked for about as long.
+                query.running()
+                        .noteWorkOfOwner(
+                                (Math.min(parts.count(), node.fragments().nodes()) - 1)
+                                        * (query.running().nanosElsewhere() - before),
+                                false);
                 rest = Optional.of(left.with(plan.rest(), plan.table(), new GatheredRows(plan.columns(), rows)));
             } catch (PartsTooLarge _) {
                 node.noteTooLarge(plan, query);

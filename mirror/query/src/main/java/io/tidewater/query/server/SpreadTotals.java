@@ -131,7 +131,7 @@ final class SpreadTotals {
         }
         SqlType type = total.slot().type();
         return switch (total.fold()) {
-case FLOAT_SUM, FLOAT_AVG -> throw new IllegalArgumentException("Not a plain total: " + total);
+            case FLOAT_SUM, FLOAT_AVG -> throw new IllegalArgumentException("Not a plain total: " + total);
             case COUNT -> column.count();
             case SUM ->
                 type.is(Kind.NUMERIC)

@@ -44,7 +44,7 @@ final class OwnerNodes implements AutoCloseable {
     static final String PASSWORD = "secret";
 
     Function<NodeContext, Policy> policy = Policy::of;
-Map<String, String> settings = Map.of();
+    Map<String, String> settings = Map.of();
 
     private final List<Node> all = new CopyOnWriteArrayList<>();
     private final Path dir;
@@ -103,7 +103,12 @@ Map<String, String> settings = Map.of();
             String nowhere = "http://127.0.0.1:"
                     + TestNodes.onLoopback(Role.STORE, 1, dir).getFirst().port();
             var config = ClusterConfig.generate(
-                    List.of(self), ImmutableMap.<String, String>builder().putAll(settings).put("query.divide_tenants", divides).put("store.endpoint", nowhere).buildOrThrow());
+                    List.of(self),
+                    ImmutableMap.<String, String>builder()
+                            .putAll(settings)
+                            .put("query.divide_tenants", divides)
+                            .put("store.endpoint", nowhere)
+                            .buildOrThrow());
             var context = new NodeContext(config, self, false, Environment.SYSTEM);
             metrics = context.metrics();
             engine = new QueryEngine(EngineLimits.of(context), metrics);

@@ -232,13 +232,17 @@ class TenantOwnersTest {
                 askAll.run();
                 return all.stream().anyMatch(node -> node.count("maintained_answers") >= all.size());
             });
-            List<Node> keepers = all.stream().filter(node -> node.count("maintained_answers") > 0).toList();
+            List<Node> keepers = all.stream()
+                    .filter(node -> node.count("maintained_answers") > 0)
+                    .toList();
             assertThat(keepers).hasSize(1);
 
             long asked = keepers.getFirst().count("runs_for_peers");
             keepers.getFirst().health = Health.SILENT;
             askAll.run();
-            assertThat(keepers.getFirst().count("runs_for_peers")).isEqualTo(asked).isPositive();
+            assertThat(keepers.getFirst().count("runs_for_peers"))
+                    .isEqualTo(asked)
+                    .isPositive();
         }
     }
 
