@@ -22,7 +22,10 @@ final class Account {
     /** A build may take so many times what was paid for it in advance. */
     private static final int BUILD_OVERRUN = 100;
 
-    private static final long COSTLY_NANOS = Duration.ofMillis(500).toNanos();
+    static final long COSTLY_NANOS = Duration.ofMillis(500).toNanos();
+
+/** A scan of fewer takes so long only on a node that is cold or overloaded. */
+static final long COSTLY_ROWS = 4_000_000;
 
     /** The runs of a costly shape may be minutes apart, so it can save up what so many are worth. */
     private static final int COSTLY_RUNS_SAVED = 4;
@@ -33,7 +36,7 @@ final class Account {
 
     private final Policy policy;
     private final Frequency frequency;
-    private final boolean sumsAllRows;
+    private long rowsOfEachScan;
     private long hits;
     private long misses;
     private long upkeepNanos;
@@ -59,8 +62,7 @@ final class Account {
     private final RecentCores upkeepCores = new RecentCores(Duration.ofSeconds(20));
 
     /** @param queries counts all that the node has had */
-    Account(Policy policy, LongSupplier queries, boolean sumsAllRows) {
-        this.sumsAllRows = sumsAllRows;
+    Account(Policy policy, LongSupplier queries) {
         this.policy = policy;
         frequency = new Frequency(queries);
     }
@@ -73,9 +75,11 @@ final class Account {
         return frequency.gap() <= policy.commonGap();
     }
 
+synchronized void scansRead(long rows) { rowsOfEachScan = rows; }
+
     /** Whether each scan reads all of the shape's rows, and takes so long that others queue behind it. */
     synchronized boolean isCostly() {
-        return sumsAllRows && plainNanos >= COSTLY_NANOS;
+        return rowsOfEachScan >= COSTLY_ROWS && plainNanos >= COSTLY_NANOS;
     }
 
     /** Whether the time that it spares its clients counts too. */
@@ -139,12 +143,9 @@ final class Account {
         spent = 0;
     }
 
-    /** DuckDB took this long for a run. Java might have taken less, so it raises only a common shape's savings. */
+    /** DuckDB took this long for a run. Java might have taken less, so it raises only a common or costly shape's savings. */
     synchronized void checked(long nanos) {
-        // Its threads, and the nodes that a costly run is spread over, do not show in that time.
-        if (!isCostly()) {
-            timed(isCommon() ? nanos : Math.min(nanos, plainNanos));
-        }
+timed(mayCostMore() ? nanos : Math.min(nanos, plainNanos));
     }
 
     private void timed(long nanos) {

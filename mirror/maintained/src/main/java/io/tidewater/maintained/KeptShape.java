@@ -122,7 +122,7 @@ public final class KeptShape implements Upkeep.Listener {
         lastSteps = Suppliers.memoize(() -> CompiledQuery.of(query.shape().lastSteps()));
         this.node = node;
         environment = node.environment;
-        account = new Account(node.policy, node.queries::sum, sumsAllRows());
+        account = new Account(node.policy, node.queries::sum);
         dueNanos = environment.nanoTime();
         int cores = Runtime.getRuntime().availableProcessors();
         scans = new Semaphore(Math.max(8, 2 * cores), true);
@@ -173,7 +173,7 @@ public final class KeptShape implements Upkeep.Listener {
                     }
                     untold = true;
                 } else if (!isCrowded()
-                        && ((states.isEmpty() && !isLong()) || environment.nanoTime() - start >= patienceNanos())
+                        && ((states.isEmpty() && !isLong() && !account.isCostly()) || environment.nanoTime() - start >= patienceNanos())
                         && scansWhileAwaited.tryAcquire()) {
                     Optional<T> scanned = scan(run, plain, scansWhileAwaited, false);
                     if (scanned.isPresent()) {
@@ -185,11 +185,6 @@ public final class KeptShape implements Upkeep.Listener {
             }
             waiting.check();
         }
-    }
-
-    /** Whether each scan reads all that a build would. With keys, an index may soon serve them instead. */
-    private boolean sumsAllRows() {
-        return query.shape().keys().isEmpty() && query.shape().content() instanceof Shape.Totals;
     }
 
     private void noteKeys(Question question, Statement.Run run) {
@@ -255,7 +250,7 @@ public final class KeptShape implements Upkeep.Listener {
         long scan = account.figures().plainNanos();
         // A scan of all history that was cancelled took longer than it seems, and a client that gave up on it will
         // again.
-        return isLong()
+        return isLong() || account.isCostly()
                 ? Math.max(2 * scan, PATIENCE.toNanos())
                 : Math.clamp(scan, PATIENCE.toNanos(), MAX_PATIENCE.toNanos());
     }
@@ -263,18 +258,8 @@ public final class KeptShape implements Upkeep.Listener {
     /** Reading edges takes too long for the places of lookups. */
     private Optional<CompiledQuery.Result> rowsInTurn(Keeper.State state, Question question, Statement.Run run) {
         Supplier<Optional<CompiledQuery.Result>> rows = () -> Work.ifAffordable(() -> rows(state, question, run));
-        if (!state.readsEdges(question)) {
-            return run.inTurn().apply(rows);
-        }
-        while (!Uninterruptibles.tryAcquireUninterruptibly(node.edgeReaders, PATIENCE)) {
-            run.query().check();
-        }
-        try {
-            return rows.get();
-        } finally {
-            node.edgeReaders.release();
-        }
-    }
+return state.readsEdges(question) ? node.edgeReaders.inTurn(run.query(), rows) : run.inTurn().apply(rows);
+}
 
     /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
     private CompiledQuery.@Nullable Result rows(Keeper.State state, Question question, Statement.Run run) {
@@ -330,31 +315,38 @@ public final class KeptShape implements Upkeep.Listener {
         account.scanStarted(costSoFar);
         long begun = run.query().workNanos();
         boolean answered = false;
-        long least = 0;
+        boolean unserved = false;
         try {
             considerIfDue(run.snapshot());
             T answer = plain.get();
             answered = true;
             return answer;
         } catch (PgException e) {
-            least = leastCostAfter(e, run.snapshot());
+            unserved = e.state() == SqlState.QUERY_CANCELED || e.state() == SqlState.INSUFFICIENT_RESOURCES;
             throw e;
         } finally {
-            account.scanEnded(
-                    costSoFar, Math.max(least, run.query().workNanos() - begun), answered, environment.nanoTime());
+            long nanos = run.query().workNanos() - begun;
+account.scanEnded(costSoFar, unserved || nanos >= Account.COSTLY_NANOS ? weigh(run, nanos, unserved) : nanos, answered, environment.nanoTime());
             considerIfDue(run.snapshot());
         }
     }
 
     /** A scan that was refused, or ran out of time in a queue, has cost nothing and needs a shape all the more. */
-    private long leastCostAfter(PgException failure, Snapshot at) {
-        boolean unserved =
-                failure.state() == SqlState.QUERY_CANCELED || failure.state() == SqlState.INSUFFICIENT_RESOURCES;
-        return unserved && sumsAllRows() && query.holdsAt(at)
-                ? query.rowsToBuild(at, reach.floor(), node.policy.builds())
-                        * node.policy.buildPerRow().toNanos()
-                        / 2
-                : 0;
+    private long weigh(Statement.Run run, long nanos, boolean unserved) {
+        try {
+            long rows = rowsOfEachScan(run.snapshot());
+            account.scansRead(rows);
+            return unserved && rows >= Account.COSTLY_ROWS ? Math.max(nanos, Math.max(Account.COSTLY_NANOS, rows * node.policy.buildPerRow().toNanos() / 2)) : nanos;
+        } catch (RuntimeException _) {
+            // The run keeps its own outcome, and the next look at the shape reports this one.
+            return nanos;
+        }
+    }
+
+    /** Zero unless each scan reads all that a build would. With keys, an index may soon serve them instead. */
+    private long rowsOfEachScan(Snapshot at) {
+        return query.shape().keys().isEmpty() && query.shape().content() instanceof Shape.Totals && query.holdsAt(at)
+                ? query.rowsToBuild(at, reach.floor(), node.policy.builds()) : 0;
     }
 
     private void considerIfDue(Snapshot snapshot) {

@@ -29,7 +29,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -67,7 +66,10 @@ public final class MaintainedQueries implements AutoCloseable {
     final LongAdder edgeScans = new LongAdder();
 
     /** The runs that may read their {@link Edges} at once. */
-    final Semaphore edgeReaders = new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), true);
+    final Places edgeReaders;
+
+/** The steps of builds that no crowd waits for. */
+final Places rareBuilds;
 
     /** A statement lasts for as long as a plan has it, or one of its shapes runs. */
     private final Cache<Meaning, Statement> statements =
@@ -99,6 +101,8 @@ public final class MaintainedQueries implements AutoCloseable {
         this.environment = environment;
         this.policy = policy;
         budget = new ShapeBudget(policy.memoryBytes(), policy.cores(), policy.leastUpkeepCores());
+edgeReaders = new Places(policy.cores());
+rareBuilds = new Places(policy.cores() / 2);
         STARTER.prestartCoreThread();
     }
 

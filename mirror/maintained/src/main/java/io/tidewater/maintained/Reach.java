@@ -9,6 +9,9 @@ import java.util.Set;
 
 /** How far back the windows of a shape's recent runs have reached, how finely they were cut, and which keys they had. */
 final class Reach {
+/** Runs a second. */
+static final int SELDOM = 2;
+
     /** A round lasts for both of these, and rows are kept for the last round and the present one. */
     private static final int RUNS_PER_ROUND = 32;
 
@@ -39,7 +42,7 @@ final class Reach {
             grain++;
         }
         if (runs >= RUNS_PER_ROUND
-                && nanos - sinceNanos >= (isCostly && rate.perSecond() < 2 ? SLOW_ROUND_NANOS : ROUND_NANOS)) {
+                && nanos - sinceNanos >= (isCostly && rate.perSecond() < SELDOM ? SLOW_ROUND_NANOS : ROUND_NANOS)) {
             lastRound = thisRound();
             runs = 0;
         }

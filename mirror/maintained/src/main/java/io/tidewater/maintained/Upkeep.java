@@ -1,5 +1,7 @@
 package io.tidewater.maintained;
 
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.LongAdder;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
@@ -62,6 +64,7 @@ final class Upkeep implements Allowance {
     private final Environment environment;
     private final Policy policy;
     private final Reach reach;
+private final Places rareBuilds;
     private final long grain;
     private final HeldKeys keys;
     private final Listener listener;
@@ -88,6 +91,7 @@ final class Upkeep implements Allowance {
         mirror = node.mirror;
         environment = node.environment;
         policy = node.policy;
+rareBuilds = node.rareBuilds;
         lookedNanos = environment.nanoTime();
         floor = reach.floor();
         checkpoints = isLong && query.canBeStored() && keys.areAll()
@@ -351,17 +355,21 @@ final class Upkeep implements Allowance {
         long start = environment.nanoTime();
         scanningSince = OptionalLong.of(scanningSince.orElse(start));
         long round = builds().round().toNanos();
+boolean isUrgent = reach.rate.perSecond() >= Reach.SELDOM;
         int threads = Math.clamp((long) policy.cores(), 1, Math.clamp(mostThreads, 1, builds().threads()));
+var stepNanos = new LongAdder();
+Supplier<Boolean> timed = () -> { long begun = environment.nanoTime();
+try { return Work.run(this::check, step::getAsBoolean); } finally { stepNanos.add(environment.nanoTime() - begun); } };
         try {
-            environment.inParallel(Collections.nCopies(threads, step), each -> {
-                while (Work.run(this::check, each::getAsBoolean) && environment.nanoTime() - start < round) {
+            environment.inParallel(Collections.nCopies(threads, timed), each -> {
+                while ((isUrgent ? each.get() : rareBuilds.inTurn(this, each)) && environment.nanoTime() - start < round) {
                     check();
                 }
                 return each;
             });
         } finally {
             // The processor time of other threads cannot be read.
-            cpuNanos -= threads == 1 ? 0 : threads * (environment.nanoTime() - start);
+            cpuNanos -= threads == 1 ? 0 : stepNanos.sum();
         }
     }
 

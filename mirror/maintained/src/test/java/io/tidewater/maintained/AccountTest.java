@@ -23,7 +23,7 @@ class AccountTest {
             Policy.Builds.USUAL);
 
     private long queries;
-    private Account account = new Account(POLICY, () -> queries, false);
+    private Account account = new Account(POLICY, () -> queries);
     private long now;
 
     AccountTest() {
@@ -103,7 +103,8 @@ class AccountTest {
 
     @Test
     void twoCostlyScansOfAllRowsEarnAShapeThatOutlastsTheGapsBetweenItsRuns() {
-        account = new Account(POLICY, () -> queries, true);
+        account = new Account(POLICY, () -> queries);
+account.scansRead(100_000_000);
         queries += 1_000_000;
         scan(1, 2000 * MILLI);
         assertThat(account.justifies(100_000_000)).isFalse();

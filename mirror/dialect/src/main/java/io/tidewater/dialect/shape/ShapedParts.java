@@ -1,5 +1,6 @@
 package io.tidewater.dialect.shape;
 
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.plan.CommonTable;
@@ -48,6 +49,33 @@ public final class ShapedParts extends PlanMapper {
         return asPart(step).orElseGet(() -> within(step));
     }
 
+    /** IN and ANY need each row only once, and distinct rows are groups. */
+    @Override
+    protected Expr one(Expr value) {
+        if (value instanceof Expr.Subquery(var form, var rows, var operand, var comparison)
+                && form == Expr.Subquery.Form.ANY && !rows.isCorrelated() && shapeOf(rows).isEmpty()) {
+            List<Plan.Projection> same = rows.slots().stream().map(slot -> new Plan.Projection(slot, slot)).toList();
+            var distinct = new Plan.Grouping(rows, List.of(), same, List.of(rows.slots()), List.of());
+            if (shapeOf(selecting(distinct)).filter(ShapedParts::mayRepeat).isPresent()
+                    && asPart(distinct).orElse(null) instanceof Plan.Select kept) {
+                return new Expr.Subquery(form, kept, one(operand), comparison);
+            }
+        }
+        return super.one(value);
+    }
+
+    /** Groups by a table's own key would be about as many as its rows. */
+    private static boolean mayRepeat(Shape shape) {
+        Plan.Scan first = shape.tables().getFirst().scan();
+        return shape.content() instanceof Shape.Totals totals
+                && totals.groups().stream().flatMap(group -> group.slots().stream()).filter(first.slots()::contains)
+                        .noneMatch(slot -> first.table().primaryKey().contains(first.column(slot).id()));
+    }
+
+    private static Plan.Select selecting(Plan step) {
+        return Plan.Select.of(step, List.of(), step.slots().stream().map(Plan.Projection::of).toList());
+    }
+
     /** Leaves out those that only parts read. */
     @Override
     protected List<CommonTable> with(List<CommonTable> tables) {
@@ -57,18 +85,14 @@ public final class ShapedParts extends PlanMapper {
     private Optional<Plan> asPart(Plan plan) {
         Plan.Select query = switch (plan) {
             case Plan.Select select -> select;
-            case Plan.Grouping _ ->
-                Plan.Select.of(
-                        plan,
-                        List.of(),
-                        plan.slots().stream().map(Plan.Projection::of).toList());
+            case Plan.Grouping _ -> selecting(plan);
             default -> null;
         };
         if (query == null
                 || query.slots().isEmpty()
                 || !query.slots().stream().allMatch(slot -> canHandOver(slot.type()))
                 || query.isCorrelated()
-                || !hasShape(query)) {
+                || shapeOf(query).isEmpty()) {
             return Optional.empty();
         }
         List<Relation.Attribute> columns = new ArrayList<>();
@@ -86,12 +110,11 @@ public final class ShapedParts extends PlanMapper {
         return Optional.of(Plan.Select.of(new Plan.Scan(table, carried), List.of(), outputs));
     }
 
-    private static boolean hasShape(Plan.Select query) {
+    private static Optional<Shape> shapeOf(Plan.Select query) {
         try {
-            Shape.of(query);
-            return true;
+            return Optional.of(Shape.of(query));
         } catch (NoShapeException _) {
-            return false;
+return Optional.empty();
         }
     }
 

@@ -18,7 +18,6 @@ import io.tidewater.engine.Answer;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.pgsql.settings.SettingDefinition;
-import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.owner.Division;
 import io.tidewater.query.owner.OwnerCalls;
 import io.tidewater.query.owner.OwnerReply;
@@ -138,15 +137,14 @@ final class Forwarder {
                         .map(tenant -> new Destination(Optional.of(tenant), owners.first(tenant), inputs)));
     }
 
-    /** There the runs of all nodes pay for one shape. It goes by the form, since nodes may differ in which literals they have seen vary. */
+    /** There the runs of all nodes pay for one shape.  */
     private Optional<Destination> keeperOfShapes(BoundQuery query) {
-        StatementForm form = query.plan().form();
         return inputsOf(query)
-                .filter(_ -> rare.noteRun(form, environment.nanoTime())
+                .filter(_ -> rare.noteRun(query.plan().form(), environment.nanoTime())
                         && maintained.formOf(query).isPresent()
                         && mayBeLarge(query))
                 .map(inputs ->
-                        new Destination(Optional.empty(), owners.ofStatement(new TenantHash(form.id())), inputs));
+                        new Destination(Optional.empty(), owners.ofStatement(new TenantHash(query.plan().sql().hashCode())), inputs));
     }
 
     private boolean mayBeLarge(BoundQuery query) {
