@@ -24,8 +24,8 @@ final class Account {
 
     static final long COSTLY_NANOS = Duration.ofMillis(500).toNanos();
 
-/** A scan of fewer takes so long only on a node that is cold or overloaded. */
-static final long COSTLY_ROWS = 4_000_000;
+    /** A scan of fewer takes so long only on a node that is cold or overloaded. */
+    static final long COSTLY_ROWS = 4_000_000;
 
     /** The runs of a costly shape may be minutes apart, so it can save up what so many are worth. */
     private static final int COSTLY_RUNS_SAVED = 4;
@@ -75,7 +75,9 @@ static final long COSTLY_ROWS = 4_000_000;
         return frequency.gap() <= policy.commonGap();
     }
 
-synchronized void scansRead(long rows) { rowsOfEachScan = rows; }
+    synchronized void scansRead(long rows) {
+        rowsOfEachScan = rows;
+    }
 
     /** Whether each scan reads all of the shape's rows, and takes so long that others queue behind it. */
     synchronized boolean isCostly() {
@@ -145,7 +147,7 @@ synchronized void scansRead(long rows) { rowsOfEachScan = rows; }
 
     /** DuckDB took this long for a run. Java might have taken less, so it raises only a common or costly shape's savings. */
     synchronized void checked(long nanos) {
-timed(mayCostMore() ? nanos : Math.min(nanos, plainNanos));
+        timed(mayCostMore() ? nanos : Math.min(nanos, plainNanos));
     }
 
     private void timed(long nanos) {

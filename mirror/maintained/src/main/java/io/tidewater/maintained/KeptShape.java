@@ -173,7 +173,8 @@ public final class KeptShape implements Upkeep.Listener {
                     }
                     untold = true;
                 } else if (!isCrowded()
-                        && ((states.isEmpty() && !isLong() && !account.isCostly()) || environment.nanoTime() - start >= patienceNanos())
+                        && ((states.isEmpty() && !isLong() && !account.isCostly())
+                                || environment.nanoTime() - start >= patienceNanos())
                         && scansWhileAwaited.tryAcquire()) {
                     Optional<T> scanned = scan(run, plain, scansWhileAwaited, false);
                     if (scanned.isPresent()) {
@@ -258,8 +259,10 @@ public final class KeptShape implements Upkeep.Listener {
     /** Reading edges takes too long for the places of lookups. */
     private Optional<CompiledQuery.Result> rowsInTurn(Keeper.State state, Question question, Statement.Run run) {
         Supplier<Optional<CompiledQuery.Result>> rows = () -> Work.ifAffordable(() -> rows(state, question, run));
-return state.readsEdges(question) ? node.edgeReaders.inTurn(run.query(), rows) : run.inTurn().apply(rows);
-}
+        return state.readsEdges(question)
+                ? node.edgeReaders.inTurn(run.query(), rows)
+                : run.inTurn().apply(rows);
+    }
 
     /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
     private CompiledQuery.@Nullable Result rows(Keeper.State state, Question question, Statement.Run run) {
@@ -326,7 +329,11 @@ return state.readsEdges(question) ? node.edgeReaders.inTurn(run.query(), rows) :
             throw e;
         } finally {
             long nanos = run.query().workNanos() - begun;
-account.scanEnded(costSoFar, unserved || nanos >= Account.COSTLY_NANOS ? weigh(run, nanos, unserved) : nanos, answered, environment.nanoTime());
+            account.scanEnded(
+                    costSoFar,
+                    unserved || nanos >= Account.COSTLY_NANOS ? weigh(run, nanos, unserved) : nanos,
+                    answered,
+                    environment.nanoTime());
             considerIfDue(run.snapshot());
         }
     }
@@ -336,7 +343,13 @@ account.scanEnded(costSoFar, unserved || nanos >= Account.COSTLY_NANOS ? weigh(r
         try {
             long rows = rowsOfEachScan(run.snapshot());
             account.scansRead(rows);
-            return unserved && rows >= Account.COSTLY_ROWS ? Math.max(nanos, Math.max(Account.COSTLY_NANOS, rows * node.policy.buildPerRow().toNanos() / 2)) : nanos;
+            return unserved && rows >= Account.COSTLY_ROWS
+                    ? Math.max(
+                            nanos,
+                            Math.max(
+                                    Account.COSTLY_NANOS,
+                                    rows * node.policy.buildPerRow().toNanos() / 2))
+                    : nanos;
         } catch (RuntimeException _) {
             // The run keeps its own outcome, and the next look at the shape reports this one.
             return nanos;
@@ -346,7 +359,8 @@ account.scanEnded(costSoFar, unserved || nanos >= Account.COSTLY_NANOS ? weigh(r
     /** Zero unless each scan reads all that a build would. With keys, an index may soon serve them instead. */
     private long rowsOfEachScan(Snapshot at) {
         return query.shape().keys().isEmpty() && query.shape().content() instanceof Shape.Totals && query.holdsAt(at)
-                ? query.rowsToBuild(at, reach.floor(), node.policy.builds()) : 0;
+                ? query.rowsToBuild(at, reach.floor(), node.policy.builds())
+                : 0;
     }
 
     private void considerIfDue(Snapshot snapshot) {

@@ -68,8 +68,8 @@ public final class MaintainedQueries implements AutoCloseable {
     /** The runs that may read their {@link Edges} at once. */
     final Places edgeReaders;
 
-/** The steps of builds that no crowd waits for. */
-final Places rareBuilds;
+    /** The steps of builds that no crowd waits for. */
+    final Places rareBuilds;
 
     /** A statement lasts for as long as a plan has it, or one of its shapes runs. */
     private final Cache<Meaning, Statement> statements =
@@ -101,8 +101,8 @@ final Places rareBuilds;
         this.environment = environment;
         this.policy = policy;
         budget = new ShapeBudget(policy.memoryBytes(), policy.cores(), policy.leastUpkeepCores());
-edgeReaders = new Places(policy.cores());
-rareBuilds = new Places(policy.cores() / 2);
+        edgeReaders = new Places(policy.cores());
+        rareBuilds = new Places(policy.cores() / 2);
         STARTER.prestartCoreThread();
     }
 

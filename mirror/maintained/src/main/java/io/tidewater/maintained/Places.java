@@ -12,12 +12,18 @@ final class Places {
 
     private final Semaphore free;
 
-    Places(double cores) { free = new Semaphore(Math.max(1, (int) cores), true); }
+    Places(double cores) {
+        free = new Semaphore(Math.max(1, (int) cores), true);
+    }
 
     <T> T inTurn(Cancellation cancellation, Supplier<T> work) {
         while (!Uninterruptibles.tryAcquireUninterruptibly(free, CHECK_INTERVAL)) {
             cancellation.check();
         }
-        try { return work.get(); } finally { free.release(); }
+        try {
+            return work.get();
+        } finally {
+            free.release();
+        }
     }
 }

@@ -9,8 +9,8 @@ import java.util.Set;
 
 /** How far back the windows of a shape's recent runs have reached, how finely they were cut, and which keys they had. */
 final class Reach {
-/** Runs a second. */
-static final int SELDOM = 2;
+    /** Runs a second. */
+    static final int SELDOM = 2;
 
     /** A round lasts for both of these, and rows are kept for the last round and the present one. */
     private static final int RUNS_PER_ROUND = 32;

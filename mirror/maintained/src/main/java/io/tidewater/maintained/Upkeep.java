@@ -1,7 +1,5 @@
 package io.tidewater.maintained;
 
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.LongAdder;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
@@ -24,7 +22,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -64,7 +64,7 @@ final class Upkeep implements Allowance {
     private final Environment environment;
     private final Policy policy;
     private final Reach reach;
-private final Places rareBuilds;
+    private final Places rareBuilds;
     private final long grain;
     private final HeldKeys keys;
     private final Listener listener;
@@ -91,7 +91,7 @@ private final Places rareBuilds;
         mirror = node.mirror;
         environment = node.environment;
         policy = node.policy;
-rareBuilds = node.rareBuilds;
+        rareBuilds = node.rareBuilds;
         lookedNanos = environment.nanoTime();
         floor = reach.floor();
         checkpoints = isLong && query.canBeStored() && keys.areAll()
@@ -355,14 +355,21 @@ rareBuilds = node.rareBuilds;
         long start = environment.nanoTime();
         scanningSince = OptionalLong.of(scanningSince.orElse(start));
         long round = builds().round().toNanos();
-boolean isUrgent = reach.rate.perSecond() >= Reach.SELDOM;
+        boolean isUrgent = reach.rate.perSecond() >= Reach.SELDOM;
         int threads = Math.clamp((long) policy.cores(), 1, Math.clamp(mostThreads, 1, builds().threads()));
-var stepNanos = new LongAdder();
-Supplier<Boolean> timed = () -> { long begun = environment.nanoTime();
-try { return Work.run(this::check, step::getAsBoolean); } finally { stepNanos.add(environment.nanoTime() - begun); } };
+        var stepNanos = new LongAdder();
+        Supplier<Boolean> timed = () -> {
+            long begun = environment.nanoTime();
+            try {
+                return Work.run(this::check, step::getAsBoolean);
+            } finally {
+                stepNanos.add(environment.nanoTime() - begun);
+            }
+        };
         try {
             environment.inParallel(Collections.nCopies(threads, timed), each -> {
-                while ((isUrgent ? each.get() : rareBuilds.inTurn(this, each)) && environment.nanoTime() - start < round) {
+                while ((isUrgent ? each.get() : rareBuilds.inTurn(this, each))
+                        && environment.nanoTime() - start < round) {
                     check();
                 }
                 return each;

@@ -104,7 +104,7 @@ class AccountTest {
     @Test
     void twoCostlyScansOfAllRowsEarnAShapeThatOutlastsTheGapsBetweenItsRuns() {
         account = new Account(POLICY, () -> queries);
-account.scansRead(100_000_000);
+        account.scansRead(100_000_000);
         queries += 1_000_000;
         scan(1, 2000 * MILLI);
         assertThat(account.justifies(100_000_000)).isFalse();

@@ -32,9 +32,11 @@ class SpansTest {
                     .formatted(OF_ORDERS),
             "SELECT date_trunc('minute', at), id, count(*) FROM orders o WHERE %s GROUP BY 1, 2 ORDER BY 1, 2"
                     .formatted(OF_ORDERS),
-"SELECT id FROM accounts WHERE id IN (SELECT account FROM orders WHERE at > ?::timestamptz AND qty = 1) AND (id NOT IN (SELECT account FROM orders WHERE at > ?::timestamptz AND qty = 2)) IS NOT FALSE ORDER BY 1",
-"SELECT id, (region, tier) NOT IN (SELECT status, qty FROM orders o WHERE %s) FROM accounts ORDER BY 1".formatted(OF_ORDERS),
-"SELECT id, region > ALL (SELECT status FROM orders o WHERE %s AND rush) FROM accounts ORDER BY 1".formatted(OF_ORDERS),
+            "SELECT id FROM accounts WHERE id IN (SELECT account FROM orders WHERE at > ?::timestamptz AND qty = 1) AND (id NOT IN (SELECT account FROM orders WHERE at > ?::timestamptz AND qty = 2)) IS NOT FALSE ORDER BY 1",
+            "SELECT id, (region, tier) NOT IN (SELECT status, qty FROM orders o WHERE %s) FROM accounts ORDER BY 1"
+                    .formatted(OF_ORDERS),
+            "SELECT id, region > ALL (SELECT status FROM orders o WHERE %s AND rush) FROM accounts ORDER BY 1"
+                    .formatted(OF_ORDERS),
             "SELECT sum(100 / (id - 40)) FROM orders o WHERE " + OF_ORDERS,
             "SELECT l.sku, sum(l.price) FROM lines l JOIN orders o ON o.id = l.order_id WHERE %s GROUP BY 1 ORDER BY 1"
                     .formatted(OF_ORDERS),
@@ -91,7 +93,8 @@ class SpansTest {
             assertThat(node.shapes.reports())
                     .filteredOn(report -> report.reason().startsWith("it was dropped"))
                     .allMatch(report -> report.reason().endsWith("a schema changed"));
-assertThat(node.shapes.reports()).anyMatch(report -> report.sql().contains("id NOT IN") && report.hits() > 0);
+            assertThat(node.shapes.reports())
+                    .anyMatch(report -> report.sql().contains("id NOT IN") && report.hits() > 0);
             assertThat(node.shapes.edgeScans.sum()).isPositive();
         }
     }

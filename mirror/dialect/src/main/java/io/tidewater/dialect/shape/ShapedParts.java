@@ -1,9 +1,9 @@
 package io.tidewater.dialect.shape;
 
-import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.plan.CommonTable;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.PlanMapper;
 import io.tidewater.dialect.plan.Slot;
@@ -53,8 +53,12 @@ public final class ShapedParts extends PlanMapper {
     @Override
     protected Expr one(Expr value) {
         if (value instanceof Expr.Subquery(var form, var rows, var operand, var comparison)
-                && form == Expr.Subquery.Form.ANY && !rows.isCorrelated() && shapeOf(rows).isEmpty()) {
-            List<Plan.Projection> same = rows.slots().stream().map(slot -> new Plan.Projection(slot, slot)).toList();
+                && form == Expr.Subquery.Form.ANY
+                && !rows.isCorrelated()
+                && shapeOf(rows).isEmpty()) {
+            List<Plan.Projection> same = rows.slots().stream()
+                    .map(slot -> new Plan.Projection(slot, slot))
+                    .toList();
             var distinct = new Plan.Grouping(rows, List.of(), same, List.of(rows.slots()), List.of());
             if (shapeOf(selecting(distinct)).filter(ShapedParts::mayRepeat).isPresent()
                     && asPart(distinct).orElse(null) instanceof Plan.Select kept) {
@@ -68,12 +72,17 @@ public final class ShapedParts extends PlanMapper {
     private static boolean mayRepeat(Shape shape) {
         Plan.Scan first = shape.tables().getFirst().scan();
         return shape.content() instanceof Shape.Totals totals
-                && totals.groups().stream().flatMap(group -> group.slots().stream()).filter(first.slots()::contains)
-                        .noneMatch(slot -> first.table().primaryKey().contains(first.column(slot).id()));
+                && totals.groups().stream()
+                        .flatMap(group -> group.slots().stream())
+                        .filter(first.slots()::contains)
+                        .noneMatch(slot -> first.table()
+                                .primaryKey()
+                                .contains(first.column(slot).id()));
     }
 
     private static Plan.Select selecting(Plan step) {
-        return Plan.Select.of(step, List.of(), step.slots().stream().map(Plan.Projection::of).toList());
+        return Plan.Select.of(
+                step, List.of(), step.slots().stream().map(Plan.Projection::of).toList());
     }
 
     /** Leaves out those that only parts read. */
@@ -114,7 +123,7 @@ public final class ShapedParts extends PlanMapper {
         try {
             return Optional.of(Shape.of(query));
         } catch (NoShapeException _) {
-return Optional.empty();
+            return Optional.empty();
         }
     }
 

@@ -143,8 +143,10 @@ final class Forwarder {
                 .filter(_ -> rare.noteRun(query.plan().form(), environment.nanoTime())
                         && maintained.formOf(query).isPresent()
                         && mayBeLarge(query))
-                .map(inputs ->
-                        new Destination(Optional.empty(), owners.ofStatement(new TenantHash(query.plan().sql().hashCode())), inputs));
+                .map(inputs -> new Destination(
+                        Optional.empty(),
+                        owners.ofStatement(new TenantHash(query.plan().sql().hashCode())),
+                        inputs));
     }
 
     private boolean mayBeLarge(BoundQuery query) {
