@@ -36,7 +36,7 @@ class BuiltIndexTest {
                 "orders",
                 List.of(new Column(1, "id", ColumnType.of(ColumnType.Kind.BIGINT), true)),
                 List.of(1));
-        return BuiltIndex.isBuilt(
+        return Tenants.isBuilt(
                 new TableIndex(new IndexDefinition(1, 1, List.of(1), true, 0), runs),
                 new TableState(
                         schema,

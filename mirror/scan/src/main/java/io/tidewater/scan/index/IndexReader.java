@@ -1,5 +1,7 @@
 package io.tidewater.scan.index;
 
+import java.util.Objects;
+import io.tidewater.scan.chunk.Chunk;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashMultimap;
@@ -61,7 +63,13 @@ public final class IndexReader {
 
     /** A page of one of a run's parts. */
     public record Page(IndexRun run, DataFile part, IndexPage stored, PageBounds bounds) {
-        Extent extent() {
+        /** Whether it is large, and has only one value of the column that it is sorted by. */
+public boolean isOfOneTenant(Column sorted) {
+ColumnStats tenants = bounds.stats(sorted);
+return bounds.rows() >= Chunk.SETTLED_ROWS && Objects.equals(tenants.min(), tenants.max());
+}
+
+Extent extent() {
             return new Extent(
                     part.object(), bounds.file().offset(), bounds.file().length());
         }
@@ -145,15 +153,18 @@ public final class IndexReader {
                 .toList());
     }
 
-    /** Fetches what a search for one tenant's rows will probably need, unless that is much. */
-    public void fetchTenant(
-            TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant, List<Column> wanted) {
-        Column sorted = index.sortColumn(table);
+    /** The pages on which an index has placed a tenant. */
+public List<Page> pagesOf(TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant) {
+Column sorted = index.sortColumn(table);
         Predicate.Within condition = index.isChild()
                 ? labelled(Set.of(Labels.code(tenant)))
                 : new Predicate.Within(sorted, ValueSet.of(ValueOrder.of(sorted.type()), List.of(tenant)));
-        List<Page> pages = pages(runs, condition);
-        if (bytesOf(pages) <= PageStream.SMALL_BYTES) {
+        return pages(runs, condition);
+}
+
+/** Starts to fetch the pages, unless they are large. */
+public void fetchSoon(List<Page> pages, List<Column> wanted) {
+if (bytesOf(pages) <= PageStream.SMALL_BYTES) {
             new PageStream(this, pages, IndexPages.entryColumns(wanted), null, false).fetchAhead();
         }
     }
@@ -162,7 +173,11 @@ public final class IndexReader {
         return pages.stream().mapToLong(page -> page.bounds.file().length()).sum();
     }
 
-    private static Predicate.Within labelled(Set<Long> labels) {
+    public static long bytesOf(List<Page> pages, List<Column> wanted) {
+return pages.stream().flatMap(page -> page.stored.ranges(wanted).stream()).mapToLong(ByteRange::length).sum();
+}
+
+private static Predicate.Within labelled(Set<Long> labels) {
         return new Predicate.Within(
                 Labels.LABEL,
                 ValueSet.of(
@@ -184,10 +199,7 @@ public final class IndexReader {
     public boolean passesCaches(List<Page> pages, List<Column> wanted) {
         long most = Math.max(PageStream.SMALL_BYTES, storage.disk().capacityBytes() / CACHE_SHARE);
         return bytesOf(pages) > most
-                && pages.stream()
-                                .flatMap(page -> page.stored.ranges(wanted).stream())
-                                .mapToLong(ByteRange::length)
-                                .sum()
+                && bytesOf(pages, wanted)
                         > most;
     }
 

@@ -1,5 +1,8 @@
 package io.tidewater.scan.index;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.math.LongMath;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Predicate;
@@ -21,23 +24,25 @@ import java.util.stream.LongStream;
 public final class IndexedValues {
     private IndexedValues() {}
 
-    /** In order, and perhaps with a few that have no rows. Empty if they are too many. */
+    /** Those with the fewest pages of their own first, and perhaps with a few that have no rows. Empty if they are too many. */
     public static List<Value> of(TableIndex index, Column column, IndexReader reader, int most) {
         ValueOrder order = ValueOrder.of(column.type());
         Set<Value> values = new HashSet<>();
+Map<Value, Long> ownBytes = new HashMap<>();
         var all = new Predicate.Within(column, ValueSet.range(order, null, null));
         for (IndexRun run : index.runs().values()) {
             for (DataFile part : run.parts()) {
                 List<IndexReader.Page> unclear = new ArrayList<>();
                 for (IndexReader.Page page : reader.pages(run, part, all)) {
                     ColumnStats stats = page.bounds().stats(column);
-                    if (stats.min() instanceof Value.OfLong(long min)
+                    if (stats.min() != null && stats.min().equals(stats.max())) {
+values.add(stats.min());
+ownBytes.merge(stats.min(), (long) page.bounds().file().length(), Long::sum);
+} else if (stats.min() instanceof Value.OfLong(long min)
                             && stats.max() instanceof Value.OfLong(long max)
                             && LongMath.saturatedSubtract(max, min)
                                     < page.bounds().rows() / 2 + 1) {
                         LongStream.rangeClosed(min, max).forEach(value -> values.add(new Value.OfLong(value)));
-                    } else if (stats.min() != null && stats.min().equals(stats.max())) {
-                        values.add(stats.min());
                     } else {
                         unclear.add(page);
                     }
@@ -51,6 +56,6 @@ public final class IndexedValues {
                 }
             }
         }
-        return values.stream().sorted(order).toList();
+        return values.stream().sorted(Comparator.comparing((Value value) -> ownBytes.getOrDefault(value, 0L)).thenComparing(order)).toList();
     }
 }

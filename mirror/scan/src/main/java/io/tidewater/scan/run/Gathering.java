@@ -53,8 +53,23 @@ public final class Gathering {
      *
      * @param bytes of the heap
      * @param storedBytes of the disk cache, for chunks that are to be {@linkplain Chunk#noteKept kept}
+     * @param unstoredBytes of the heap, for one tenant's pages that are too large for the disk
      */
-    public record Limit(long rows, long bytes, long storedBytes) {}
+public record Limit(long rows, long bytes, long storedBytes, long unstoredBytes) {
+/** For rows that live only as long as their statement. */
+static Limit ofRows(long rows) {
+return new Limit(rows, Long.MAX_VALUE, 0, Long.MAX_VALUE);
+}
+
+/** For pages that one tenant fills. */
+public boolean admits(List<IndexReader.Page> pages, ChunkLayout layout) {
+return stores(pages, layout) || RunEntries.entriesOf(pages) * layout.columns().size() * BYTES_PER_VALUE <= unstoredBytes;
+}
+
+private boolean stores(List<IndexReader.Page> pages, ChunkLayout layout) {
+return IndexReader.bytesOf(pages, layout.columns()) <= storedBytes;
+}
+}
 
     /**
      * The rows that are sought.
@@ -304,8 +319,8 @@ public final class Gathering {
         List<Column> columns = sought.layout.columns();
         List<IndexReader.Page> own =
                 all.pages().stream().filter(all::isOfOneTenant).toList();
-        boolean adopts = !own.isEmpty() && IndexReader.bytesOf(own) <= taken.limit.storedBytes;
-        if (!adopts && RunEntries.entriesOf(own) * columns.size() * BYTES_PER_VALUE > taken.limit.bytes) {
+        boolean adopts = !own.isEmpty() && taken.limit.stores(own, sought.layout);
+        if (!taken.limit.admits(own, sought.layout)) {
             throw new OverLimit();
         }
         PageStream stream = caches.indexReader().stream(all.pages(), entryColumns(), adopts);

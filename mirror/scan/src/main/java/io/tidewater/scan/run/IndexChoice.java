@@ -182,7 +182,7 @@ final class IndexChoice {
         ScanCounts counts =
                 reference.parts().allSkipped().through(gathering.describe().orElseThrow());
         var source = new ChunkScan.Source(List.of(), new ChunkScan.Tenant(own, tenant.value()), () -> counts);
-        return Work.ifAffordable(() -> gathering.read(new Gathering.Limit(Integer.MAX_VALUE, Long.MAX_VALUE, 0), true))
+        return Work.ifAffordable(() -> gathering.read(Gathering.Limit.ofRows(Integer.MAX_VALUE), true))
                 .filter(chunks -> chunks.stream().mapToLong(Chunk::liveRows).sum()
                         == keys.values().listed())
                 .map(chunks -> ChunkScan.of(chunks, split.filter(), split.columns(), source, reference.reading()));
@@ -246,8 +246,8 @@ final class IndexChoice {
                             .settled())
                     .filter(_ -> !gathering.foundIndexDamaged());
         }
-        var limit = new Gathering.Limit(
-                Math.clamp(spared / ROWS_PER_POINTER, FEW_ENTRIES, MOST_ENTRIES), Long.MAX_VALUE, 0);
+        var limit = Gathering.Limit.ofRows(
+                Math.clamp(spared / ROWS_PER_POINTER, FEW_ENTRIES, MOST_ENTRIES));
         return Work.ifAffordable(() -> gathering.read(limit, true))
                 .map(chunks -> ChunkScan.of(chunks, Predicate.All.TRUE, split.columns(), source, reference.reading()));
     }

@@ -85,10 +85,9 @@ final class RunEntries {
                 index, caches, view, rewritten, coverage, Predicate.All.of(Stream.of(filter, term)), some);
     }
 
-    /** Whether the page is large, and has the entries of only one tenant. */
+    
     boolean isOfOneTenant(IndexReader.Page page) {
-        ColumnStats tenants = page.bounds().stats(index.sortColumn(view.schema()));
-        return page.bounds().rows() >= Chunk.SETTLED_ROWS && Objects.equals(tenants.min(), tenants.max());
+        return page.isOfOneTenant(index.sortColumn(view.schema()));
     }
 
     /** For one thread. It gives the rows of each page. */

@@ -107,7 +107,7 @@ final class RunScan implements TableScan {
     }
 
     private Gathering.Limit limit() {
-        return new Gathering.Limit(Math.max(LEAST_GATHERED, affordableRows()), Long.MAX_VALUE, 0);
+        return Gathering.Limit.ofRows(Math.max(LEAST_GATHERED, affordableRows()));
     }
 
     private long affordableRows() {

@@ -1,5 +1,7 @@
 package io.tidewater.scan.slice;
 
+import io.tidewater.scan.index.IndexReader;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -35,18 +37,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A large slice is not worth loading for one query, which can read just what it needs. So it is loaded for the second, if
  * runs hold it. Otherwise each refusal doubles the rows that the next attempt may take.
  *
- * <p>A slice may take only a share of the room that all others leave, and goes once it is large beside that room. So as the
- * caches fill, it is the largest tenants that are read from their runs.
+ * <p>As the caches fill, it is the largest tenants that are read from their runs: see {@link SliceRoom}.
  */
 final class KeptSlice {
     private static final int FIRST_ALLOWANCE = 1 << 14;
     /** A slice takes at most this share of the memory cache. */
     private static final int CACHE_SHARE = 6;
-    /** A slice up to this size is loaded even if it pushes another out. */
-    private static final int SMALL_BYTES = 256 << 10;
-
-    private static final int SHARE_OF_FREE_MEMORY = 3;
-    private static final int SHARE_OF_FREE_DISK = 8;
     /** A minute. Rows, runs and room all come and go. */
     private static final int REFUSED_ROUNDS = 12;
     /** Twenty minutes, for one that would have to come from the store again. */
@@ -218,7 +214,7 @@ final class KeptSlice {
      *
      */
     void keepUp(TablesAtBatch tables, long batch, Reading reading) {
-        if (++idleRounds > mostIdleRounds() || !searched.table().isOf(tables) || crowdsOthersOut()) {
+        if (++idleRounds > mostIdleRounds() || !searched.table().isOf(tables) ) {
             drop();
             return;
         }
@@ -279,16 +275,22 @@ final class KeptSlice {
         return parent == null ? MOST_IDLE_ROUNDS_IF_DEAR : Integer.MAX_VALUE;
     }
 
-    private boolean crowdsOthersOut() {
-        Weight weight = slot.peek();
-        Storage storage = caches().storage();
-        return weight != null
-                && (weight.bytes > Math.max(SMALL_BYTES, storage.memory().roomInShelter())
-                        || weight.storedBytes
-                                > Math.max(SMALL_BYTES, storage.disk().roomInShelter() / 2));
-    }
+    /** It, and all below it. */
+Stream<KeptSlice> family() {
+return Stream.concat(Stream.of(this), children.stream().flatMap(KeptSlice::family));
+}
 
-    /** Whether another place of its tenant has all the values that this one has. It remembers that, so as to compare only changes the next time. */
+long heapBytes() {
+Weight weight = slot.peek();
+return weight == null ? 0 : weight.bytes;
+}
+
+long storedBytes() {
+Weight weight = slot.peek();
+return weight == null ? 0 : weight.storedBytes;
+}
+
+/** Whether another place of its tenant has all the values that this one has. It remembers that, so as to compare only changes the next time. */
     @SuppressWarnings("ReferenceEquality") // A slice that has not changed shares its list.
     boolean liesWithin(KeptSlice outer, Containment claim) {
         Containment earlier = null;
@@ -398,13 +400,8 @@ final class KeptSlice {
         }
         Slice slice = !onlySmall
                         && ((expectedRows > rows && rows < most)
-                                || (inRuns
-                                        && above != null
-                                        && above.rows() > FIRST_ALLOWANCE
-                                        && isFarTooLarge(parts, layout)))
-                ? null
-                : load(maker(tables, reading, rows), layout, above);
-        if (slice != null) {
+                                || (inRuns && above != null && !mayFit(parts, layout, limit(rows)))) ? null : load(maker(tables, reading, rows), layout, above);
+if (slice != null) {
             allowance = FIRST_ALLOWANCE;
             caches().slices().noteLoaded();
             if (above == null) {
@@ -416,22 +413,18 @@ final class KeptSlice {
         return add(slice);
     }
 
-    /** By the parts of runs that are all its own, which spares listing its parents. */
-    private boolean isFarTooLarge(TableParts parts, ChunkLayout layout) {
-        TableIndex index = requireNonNull(searched.index(parts, layout.ids()));
-        Value label = new Value.OfLong(Labels.code(tenant));
-        return index.definition().isChild()
-                && index.runs().values().stream()
-                                .flatMap(run -> run.parts().stream())
-                                .filter(part -> label.equals(
-                                                part.stats(Labels.LABEL).min())
-                                        && label.equals(part.stats(Labels.LABEL).max()))
-                                .mapToLong(DataFile::length)
-                                .sum()
-                        > mostBytes() / 2;
-    }
+    /** For a child, by the pages that are all its own, which spares listing its parents. */
+private boolean mayFit(TableParts parts, ChunkLayout layout, Gathering.Limit limit) {
+TableIndex index = requireNonNull(searched.index(parts, layout.ids()));
+try {
+return !index.definition().isChild() || limit.admits(searched.pagesFilledBy(parts, index, tenant), layout);
+} catch (IndexReader.Damaged _) {
+// The load will meet that too, and ask for the repair.
+return true;
+}
+}
 
-    private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Slice above) {
+private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Slice above) {
         if (parent == null) {
             ColumnType type = searched.column().type();
             return maker.load(layout, SliceValues.of(ColumnVector.repeat(type, tenant, 1), ValueOrder.of(type)), null);
@@ -451,18 +444,20 @@ final class KeptSlice {
     }
 
     private SliceMaker maker(TablesAtBatch tables, Reading reading, long rows) {
-        Storage storage = caches().storage();
-        long bytes = Math.max(SMALL_BYTES, storage.memory().roomInShelter() / SHARE_OF_FREE_MEMORY);
-        long storedBytes = storage.disk().roomInShelter() / SHARE_OF_FREE_DISK;
-        // A query holds the columns that it reads, which take about twice as much decoded.
-        return new SliceMaker(
-                searched,
-                tables,
-                reading,
-                new Gathering.Limit(rows, Math.min(bytes, mostBytes()), Math.min(storedBytes, mostBytes() / 2)));
-    }
+        return new SliceMaker(searched, tables, reading, limit(rows));
+}
 
-    private TableCaches caches() {
+private Gathering.Limit limit(long rows) {
+Storage storage = caches().storage();
+long bytes = Math.min(mostBytes(), Math.max(SliceRoom.SMALL_BYTES, caches().slices().heapRoom().allowedBytes()));
+// A query holds the columns that it reads, which take about twice as much decoded.
+long storedBytes = Math.min(mostBytes() / 2, caches().slices().diskRoom().allowedBytes());
+// What is too large for a larger disk would only move there later, and push smaller slices out.
+boolean diskDecides = storage.disk().capacityBytes() > storage.memory().capacityBytes();
+return new Gathering.Limit(rows, bytes, storedBytes, diskDecides ? Math.min(bytes, SliceRoom.SMALL_BYTES) : bytes);
+}
+
+private TableCaches caches() {
         return searched.table().caches();
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.scan.slice;
 
+import io.tidewater.scan.index.IndexReader;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.index.Coverage;
@@ -185,17 +186,19 @@ final class SearchedColumn {
 
     /** Starts to fetch the tenant's pages. It may wait for the runs' directories. */
     void fetchTenant(TableParts parts, TableIndex index, Value tenant) {
-        table.caches()
-                .indexReader()
-                .fetchTenant(
-                        parts.table().schema(),
-                        index.definition(),
-                        coverage(parts, index).runs(),
-                        tenant,
-                        layout.columns());
-    }
+        table.caches().indexReader().fetchSoon(pagesOf(parts, index, tenant), layout.columns());
+}
 
-    private Coverage coverage(TableParts parts, TableIndex index) {
+List<IndexReader.Page> pagesFilledBy(TableParts parts, TableIndex index, Value tenant) {
+Column sorted = index.definition().sortColumn(parts.table().schema());
+return pagesOf(parts, index, tenant).stream().filter(page -> page.isOfOneTenant(sorted)).toList();
+}
+
+private List<IndexReader.Page> pagesOf(TableParts parts, TableIndex index, Value tenant) {
+return table.caches().indexReader().pagesOf(parts.table().schema(), index.definition(), coverage(parts, index).runs(), tenant);
+}
+
+private Coverage coverage(TableParts parts, TableIndex index) {
         return table.caches()
                 .of(table.schema().id())
                 .coverage(parts, index, table.overlay().afterPosition());

@@ -81,7 +81,8 @@ final class TenantLoader implements Tenants {
     @Override
     public boolean load(Value tenant, Cancellation cancellation) {
         Storage storage = named.table().caches().storage();
-        List<Member> members = hasRoom(storage.memory()) && hasRoom(storage.disk()) ? members(true) : List.of();
+        slices.makeRoom();
+List<Member> members = hasRoom(storage.memory()) && hasRoom(storage.disk()) ? members(true) : List.of();
         load(tenant, members, cancellation);
         return !members.isEmpty();
     }
@@ -89,7 +90,8 @@ final class TenantLoader implements Tenants {
     @Override
     public boolean hasRoomToSpare() {
         Storage storage = named.table().caches().storage();
-        return Stream.of(storage.memory(), storage.disk())
+        // What an index that is still being built will need is not known yet.
+return tables.indexedTables().stream().allMatch(table -> table.indexes().values().stream().allMatch(index -> Tenants.isBuilt(index, table))) && Stream.of(storage.memory(), storage.disk())
                 .allMatch(cache -> cache.roomInShelter() > cache.shelterBytes() / SHARE_NOT_SPARED);
     }
 

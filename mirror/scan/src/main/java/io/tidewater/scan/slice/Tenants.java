@@ -1,5 +1,7 @@
 package io.tidewater.scan.slice;
 
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TableIndex;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.table.schema.Value;
 import java.util.List;
@@ -11,7 +13,14 @@ public interface Tenants {
     /** Nothing is loaded ahead from an index with more, since each costs a request for each tenant. Only a first build has so many. */
     int MOST_RUNS = 24;
 
-    default boolean holds(Value tenant) {
+    double LEAST_COVERAGE = 0.95;
+
+/** Whether an index covers enough of its table, in few enough runs, for tenants to be loaded from it. */
+static boolean isBuilt(TableIndex index, TableState table) {
+return index.runs().size() <= MOST_RUNS && index.liveRows(table) >= LEAST_COVERAGE * table.liveRows();
+}
+
+default boolean holds(Value tenant) {
         return false;
     }
 
@@ -24,7 +33,7 @@ public interface Tenants {
         return List.of();
     }
 
-    /** About those that the column's runs have, in order. Empty if they are over a million. It may read much from the store. */
+    /** About those that the column's runs have, the smallest first. Empty if they are over a million. It may read much from the store. */
     default List<Value> listed(Cancellation cancellation) {
         return List.of();
     }
