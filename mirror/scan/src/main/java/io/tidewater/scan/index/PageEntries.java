@@ -1,5 +1,9 @@
 package io.tidewater.scan.index;
 
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.Bits;
+import java.util.Arrays;
+import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
@@ -67,10 +71,26 @@ public final class PageEntries implements Predicate.Rows {
 
     @Override
     public void retain(Column column, ValueSet values, Selection selection) {
-        // Packed, a sorted column is tested once for each of its values.
         DecodedColumn tested = column(column);
-        boolean packs = shared == null && values.listed() > 1 && column.type().isLong();
-        (packs ? DecodedColumn.of(tested.vector(), ValueOrder.of(column.type())) : tested).retain(values, selection);
+if (shared != null || values.listed() <= 1 || tested.nulls() != null || !column.type().isLong()) {
+tested.retain(values, selection);
+return;
+}
+// A parent's children are neighbours, and only the first of them is looked up.
+long[] all = ((LongVector) tested.vector()).values();
+long[] repeats = Bits.allocate(all.length);
+for (int row = 1; row < all.length; row++) {
+repeats[row >>> 6] |= (all[row] == all[row - 1] ? 1L : 0) << row;
+}
+Selection firsts = Selection.all(all.length);
+firsts.remove(repeats);
+tested.retain(values, firsts);
+BitSet repeated = BitSet.valueOf(repeats);
+var passing = new BitSet(all.length);
+for (int first : firsts.rows()) {
+passing.set(first, repeated.nextClearBit(first + 1));
+}
+selection.retain(Arrays.copyOf(passing.toLongArray(), repeats.length));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tidewater.scan.run;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -30,7 +32,10 @@ final class LiveEntries {
 
     private final Part.@Nullable Target[] files;
     private int[] selected;
-    private long[] places = {};
+    
+/** Of all the page's entries. */
+private long[] places = {};
+
     private long[] rows = {};
 
     /** @param stored the deletes of the files that this reader has met */
@@ -48,8 +53,8 @@ final class LiveEntries {
         }
         selected = selection.rows();
         if (selected.length > 0) {
-            places = ((LongVector) entries.column(IndexPages.FILE).take(selected)).values();
-            rows = ((LongVector) entries.column(IndexPages.ROW).take(selected)).values();
+            places = ((LongVector) entries.column(IndexPages.FILE).vector()).values();
+            rows = ((LongVector) entries.column(IndexPages.ROW).vector()).values();
             remove(deleted(view, stored));
         }
     }
@@ -61,19 +66,19 @@ final class LiveEntries {
 
     /** A position by which its row had been written. Entries go by their places among the selected. */
     long writtenBy(int entry) {
-        return requireNonNull(files[(int) places[entry]]).recency();
+        return requireNonNull(files[(int) places[selected[entry]]]).recency();
     }
 
     int rowOf(int entry) {
-        return (int) rows[entry];
+        return (int) rows[selected[entry]];
     }
 
     void forEachStretch(Stretches action) {
         for (int from = 0, to = 1; from < selected.length; from = to++) {
-            while (to < selected.length && places[to] == places[from] && rows[to] == rows[to - 1] + 1) {
-                to++;
-            }
-            Part.Target file = files[(int) places[from]];
+            long place = places[selected[from]];
+long shift = rows[selected[from]] - from;
+while (to < selected.length && rows[selected[to]] == shift + to && places[selected[to]] == place) { to++; }
+Part.Target file = files[(int) place];
             if (file != null) {
                 action.accept(from, to, file);
             }
@@ -97,8 +102,7 @@ final class LiveEntries {
         if (Bits.count(bits) > 0) {
             int[] kept = Bits.clearBits(bits, selected.length);
             for (int i = 0; i < kept.length; i++) {
-                places[i] = places[kept[i]];
-                rows[i] = rows[kept[i]];
+                
                 kept[i] = selected[kept[i]];
             }
             selected = kept;
@@ -108,26 +112,32 @@ final class LiveEntries {
     private long[] deleted(TableView view, IdentityHashMap<Part.Target, Mask> stored) {
         List<Part.Target> unmet = new ArrayList<>();
         Set<Part.Target> asked = Sets.newIdentityHashSet();
-        forEachStretch((_, _, file) -> {
-            if (!stored.containsKey(file) && asked.add(file)) {
-                view.readDeletesAhead(file);
-                unmet.add(file);
-            }
-        });
-        unmet.forEach(file -> stored.put(file, view.storedDeletes(file)));
-        long[] dead = Bits.allSet(selected.length);
-        forEachStretch((from, to, file) -> {
-            Mask older = requireNonNull(stored.get(file));
-            Mask recent = file.deletes().recent();
-            boolean whole = to - from > 1
-                    && !older.bitmap().intersects(rows[from], rows[to - 1] + 1)
-                    && !recent.bitmap().intersects(rows[from], rows[to - 1] + 1);
-            for (int entry = from; entry < to; entry++) {
-                if (whole || !(older.hides(rowOf(entry)) || recent.hides(rowOf(entry)))) {
-                    dead[entry >>> 6] ^= 1L << entry;
-                }
-            }
-        });
-        return dead;
+        long last = -1;
+for (int entry : selected) {
+if (places[entry] != last) {
+last = places[entry];
+Part.Target file = files[(int) last];
+if (file != null && !stored.containsKey(file) && asked.add(file)) {
+view.readDeletesAhead(file);
+unmet.add(file);
+}
+}
+}
+unmet.forEach(file -> stored.put(file, view.storedDeletes(file)));
+var dead = new BitSet();
+dead.set(0, selected.length);
+forEachStretch((from, to, file) -> {
+dead.clear(from, to);
+mark(requireNonNull(stored.get(file)), from, to, dead);
+mark(file.deletes().recent(), from, to, dead);
+});
+return Arrays.copyOf(dead.toLongArray(), Math.ceilDiv(selected.length, Long.SIZE));
+}
+
+private void mark(Mask deletes, int from, int to, BitSet dead) {
+int shift = rowOf(from) - from;
+for (long row = deletes.bitmap().nextValue(shift + from); row >= 0 && row < shift + to; row = deletes.bitmap().nextValue((int) row + 1)) {
+dead.set((int) row - shift);
+}
     }
 }

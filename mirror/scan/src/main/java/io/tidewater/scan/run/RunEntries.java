@@ -164,7 +164,7 @@ final class RunEntries {
                 rows.length == 0
                         ? List.of()
                         : output.stream()
-                                .map(column -> source.column(column).take(rows))
+                                .map(column -> rows.length == source.rows() ? source.column(column).vector() : source.column(column).take(rows))
                                 .toList());
     }
 }

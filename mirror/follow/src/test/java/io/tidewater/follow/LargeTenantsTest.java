@@ -1,0 +1,91 @@
+package io.tidewater.follow;
+
+import static io.tidewater.follow.OrderBook.FIRST_ORDERS;
+import static io.tidewater.follow.OrderBook.ID;
+import static io.tidewater.follow.OrderBook.LARGE;
+import static io.tidewater.follow.OrderBook.LINES;
+import static io.tidewater.follow.OrderBook.ORDERS;
+import static io.tidewater.follow.OrderBook.OWNER;
+import static io.tidewater.follow.OrderBook.caches;
+import static io.tidewater.follow.OrderBook.rowsOf;
+import static io.tidewater.follow.OrderBook.scans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.follow.OrderBook.Row;
+import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.slice.Tenants;
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ScanRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Tenants that fill many pages of a run. */
+class LargeTenantsTest {
+    private static final long LARGER = 100;
+    private static final long LARGEST = 101;
+    private static final int MB = 1 << 20;
+
+    private final OrderBook book = new OrderBook();
+
+    @Test
+    void aTenantWithoutASliceFetchesOnlyTheColumnsThatItReads() {
+        addTenants();
+        MirrorFollower node = book.node(MB / 8, 2 * MB, null);
+        book.fetched.clear();
+        var ids = ScanRequest.of(ORDERS, List.of(ID), Filter.equal(OWNER, new Value.OfLong(LARGEST)));
+        assertThat(Scans.rows(scans(node, ids).getFirst()).size()).isEqualTo(125_000);
+        assertThat(book.fetched.stream().mapToLong(Extent::length).sum())
+                .isLessThan(book.index(ORDERS).bytes() / 8);
+    }
+
+    @Test
+    void onAFullDiskOnlyTheLargestSliceGoesAndItDoesNotReturnThroughTheHeap() {
+        addTenants();
+        MirrorFollower node = book.node(16 * MB, 17 * MB, null);
+        List<Value> smallestFirst = tenants(node).listed(Cancellation.NONE);
+        assertThat(smallestFirst).endsWith(new Value.OfLong(LARGE), new Value.OfLong(LARGER), new Value.OfLong(LARGEST));
+        smallestFirst.forEach(tenant -> tenants(node).load(tenant, Cancellation.NONE));
+        assertThat(tenants(node).held()).hasSameElementsAs(smallestFirst);
+
+        Storage storage = caches(node).storage();
+        assertThat(storage.keep(new byte[(int) storage.disk().roomInShelter() - 1000])).isPresent();
+        book.environment.sleep(Duration.ofSeconds(6));
+        node.step();
+        for (int query = 0; query < 3; query++) {
+            scans(node, rowsOf(ORDERS, LARGEST, 0));
+        }
+        assertThat(tenants(node).held()).hasSameElementsAs(smallestFirst.subList(0, smallestFirst.size() - 1));
+    }
+
+    @Test
+    void noRoomIsSparedForSecondCopiesWhileAnIndexIsBeingBuilt() {
+        MirrorFollower node = book.node(64 * MB, 64 * MB, null);
+        assertThat(tenants(node).hasRoomToSpare()).isTrue();
+        TableIndex index = book.index(LINES);
+        book.written.commit(List.of(new Change.IndexRunRemoved(LINES, index.id(), index.runs().firstKey())));
+        node.step();
+        assertThat(tenants(node).hasRoomToSpare()).isFalse();
+    }
+
+    /** Their times rise by random steps, and take nearly all of their bytes. */
+    private void addTenants() {
+        book.written.begin();
+        for (long id = FIRST_ORDERS; id < FIRST_ORDERS + 240_000; id++) {
+            book.put(ORDERS, new Row(id, id < FIRST_ORDERS + 125_000 ? LARGEST : LARGER, id << 44 | Words.mix(id) >>> 20));
+        }
+        book.written.publish(0);
+        book.apply();
+        book.written.cover(ORDERS, book.index(ORDERS).definition());
+    }
+
+    private static Tenants tenants(MirrorFollower node) {
+        return node.latest(Database.LIVE).orElseThrow().tenants(ORDERS, OWNER);
+    }
+}
