@@ -12,6 +12,8 @@ import static io.tidewater.follow.OrderBook.scans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.follow.OrderBook.Row;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.slice.Tenants;
 import io.tidewater.table.codec.Words;
@@ -20,8 +22,6 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.TableIndex;
-import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.ScanRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,8 +39,8 @@ class LargeTenantsTest {
         addTenants();
         MirrorFollower node = book.node(MB / 8, 2 * MB, null);
         book.fetched.clear();
-        var ids = ScanRequest.of(ORDERS, List.of(ID), Filter.equal(OWNER, new Value.OfLong(LARGEST)));
-        assertThat(Scans.rows(scans(node, ids).getFirst()).size()).isEqualTo(125_000);
+        var ids = ScanRequest.of(ORDERS, List.of(ID), Filter.equal(OWNER, new Value.OfLong(LARGER)));
+        assertThat(Scans.rows(scans(node, ids).getFirst()).size()).isEqualTo(115_000);
         assertThat(book.fetched.stream().mapToLong(Extent::length).sum())
                 .isLessThan(book.index(ORDERS).bytes() / 8);
     }
@@ -50,12 +50,14 @@ class LargeTenantsTest {
         addTenants();
         MirrorFollower node = book.node(16 * MB, 17 * MB, null);
         List<Value> smallestFirst = tenants(node).listed(Cancellation.NONE);
-        assertThat(smallestFirst).endsWith(new Value.OfLong(LARGE), new Value.OfLong(LARGER), new Value.OfLong(LARGEST));
+        assertThat(smallestFirst)
+                .endsWith(new Value.OfLong(LARGE), new Value.OfLong(LARGER), new Value.OfLong(LARGEST));
         smallestFirst.forEach(tenant -> tenants(node).load(tenant, Cancellation.NONE));
         assertThat(tenants(node).held()).hasSameElementsAs(smallestFirst);
 
         Storage storage = caches(node).storage();
-        assertThat(storage.keep(new byte[(int) storage.disk().roomInShelter() - 1000])).isPresent();
+        assertThat(storage.keep(new byte[(int) storage.disk().roomInShelter() - 1000]))
+                .isPresent();
         book.environment.sleep(Duration.ofSeconds(6));
         node.step();
         for (int query = 0; query < 3; query++) {
@@ -69,16 +71,34 @@ class LargeTenantsTest {
         MirrorFollower node = book.node(64 * MB, 64 * MB, null);
         assertThat(tenants(node).hasRoomToSpare()).isTrue();
         TableIndex index = book.index(LINES);
-        book.written.commit(List.of(new Change.IndexRunRemoved(LINES, index.id(), index.runs().firstKey())));
+        book.written.commit(List.of(
+                new Change.IndexRunRemoved(LINES, index.id(), index.runs().firstKey())));
         node.step();
         assertThat(tenants(node).hasRoomToSpare()).isFalse();
+    }
+
+    @Test
+    void pagesAreNotFetchedAheadIntoADiskThatSlicesFill() {
+        addTenants();
+        MirrorFollower node = book.node(MB / 8, 4 * book.index(ORDERS).bytes(), null);
+        Storage storage = caches(node).storage();
+        assertThat(storage.keep(new byte[(int) storage.disk().roomInShelter() - 1000]))
+                .isPresent();
+        scans(node, ScanRequest.of(ORDERS, List.of(ID), Filter.TRUE));
+        book.fetched.clear();
+        book.environment.sleep(Duration.ofSeconds(6));
+        node.step();
+        assertThat(book.fetched.stream().mapToLong(Extent::length).sum())
+                .isBetween(1L, book.index(ORDERS).bytes() / 2);
     }
 
     /** Their times rise by random steps, and take nearly all of their bytes. */
     private void addTenants() {
         book.written.begin();
         for (long id = FIRST_ORDERS; id < FIRST_ORDERS + 240_000; id++) {
-            book.put(ORDERS, new Row(id, id < FIRST_ORDERS + 125_000 ? LARGEST : LARGER, id << 44 | Words.mix(id) >>> 20));
+            book.put(
+                    ORDERS,
+                    new Row(id, id < FIRST_ORDERS + 125_000 ? LARGEST : LARGER, id << 44 | Words.mix(id) >>> 20));
         }
         book.written.publish(0);
         book.apply();

@@ -4,13 +4,10 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.state.TableIndex;
-import io.tidewater.table.state.TableState;
 import java.util.Set;
 
 /** An index that {@linkplain Tenants#isBuilt is built}. */
 record BuiltIndex(int table, long id, int column) {
-    
 
     static Set<BuiltIndex> allIn(Snapshot snapshot) {
         return snapshot.tables().stream()
@@ -21,5 +18,4 @@ record BuiltIndex(int table, long id, int column) {
                                 table.id(), index.id(), index.definition().columnId())))
                 .collect(toSet());
     }
-
-    }
+}

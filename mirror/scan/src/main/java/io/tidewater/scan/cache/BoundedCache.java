@@ -94,6 +94,11 @@ public final class BoundedCache {
         return shelterBytes;
     }
 
+    /** What the sheltered values leave to all others just now. */
+    public long unshelteredBytes() {
+        return capacityBytes - sheltered.bytes.get();
+    }
+
     /** How much more it can shelter. */
     public long roomInShelter() {
         return Math.max(0, shelterBytes - sheltered.bytes.get());

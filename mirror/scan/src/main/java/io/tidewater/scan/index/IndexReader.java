@@ -1,7 +1,5 @@
 package io.tidewater.scan.index;
 
-import java.util.Objects;
-import io.tidewater.scan.chunk.Chunk;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashMultimap;
@@ -9,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.column.Verdict;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -64,12 +64,12 @@ public final class IndexReader {
     /** A page of one of a run's parts. */
     public record Page(IndexRun run, DataFile part, IndexPage stored, PageBounds bounds) {
         /** Whether it is large, and has only one value of the column that it is sorted by. */
-public boolean isOfOneTenant(Column sorted) {
-ColumnStats tenants = bounds.stats(sorted);
-return bounds.rows() >= Chunk.SETTLED_ROWS && Objects.equals(tenants.min(), tenants.max());
-}
+        public boolean isOfOneTenant(Column sorted) {
+            ColumnStats tenants = bounds.stats(sorted);
+            return bounds.rows() >= Chunk.SETTLED_ROWS && Objects.equals(tenants.min(), tenants.max());
+        }
 
-Extent extent() {
+        Extent extent() {
             return new Extent(
                     part.object(), bounds.file().offset(), bounds.file().length());
         }
@@ -154,17 +154,17 @@ Extent extent() {
     }
 
     /** The pages on which an index has placed a tenant. */
-public List<Page> pagesOf(TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant) {
-Column sorted = index.sortColumn(table);
+    public List<Page> pagesOf(TableSchema table, IndexDefinition index, List<IndexRun> runs, Value tenant) {
+        Column sorted = index.sortColumn(table);
         Predicate.Within condition = index.isChild()
                 ? labelled(Set.of(Labels.code(tenant)))
                 : new Predicate.Within(sorted, ValueSet.of(ValueOrder.of(sorted.type()), List.of(tenant)));
         return pages(runs, condition);
-}
+    }
 
-/** Starts to fetch the pages, unless they are large. */
-public void fetchSoon(List<Page> pages, List<Column> wanted) {
-if (bytesOf(pages) <= PageStream.SMALL_BYTES) {
+    /** Starts to fetch the pages, unless they are large. */
+    public void fetchSoon(List<Page> pages, List<Column> wanted) {
+        if (bytesOf(pages) <= PageStream.SMALL_BYTES) {
             new PageStream(this, pages, IndexPages.entryColumns(wanted), null, false).fetchAhead();
         }
     }
@@ -174,10 +174,13 @@ if (bytesOf(pages) <= PageStream.SMALL_BYTES) {
     }
 
     public static long bytesOf(List<Page> pages, List<Column> wanted) {
-return pages.stream().flatMap(page -> page.stored.ranges(wanted).stream()).mapToLong(ByteRange::length).sum();
-}
+        return pages.stream()
+                .flatMap(page -> page.stored.ranges(wanted).stream())
+                .mapToLong(ByteRange::length)
+                .sum();
+    }
 
-private static Predicate.Within labelled(Set<Long> labels) {
+    private static Predicate.Within labelled(Set<Long> labels) {
         return new Predicate.Within(
                 Labels.LABEL,
                 ValueSet.of(
@@ -197,10 +200,12 @@ private static Predicate.Within labelled(Set<Long> labels) {
 
     /** Whether these columns of them would push too much out of the disk cache. */
     public boolean passesCaches(List<Page> pages, List<Column> wanted) {
-        long most = Math.max(PageStream.SMALL_BYTES, storage.disk().capacityBytes() / CACHE_SHARE);
-        return bytesOf(pages) > most
-                && bytesOf(pages, wanted)
-                        > most;
+        long most = Math.max(
+                PageStream.SMALL_BYTES,
+                Math.min(
+                        storage.disk().capacityBytes() / CACHE_SHARE,
+                        storage.disk().unshelteredBytes() / 8));
+        return bytesOf(pages) > most && bytesOf(pages, wanted) > most;
     }
 
     /** Otherwise a decoded page would be evicted before its next reader came. */

@@ -1,8 +1,5 @@
 package io.tidewater.scan.index;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.math.LongMath;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Predicate;
@@ -14,8 +11,11 @@ import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,7 +28,7 @@ public final class IndexedValues {
     public static List<Value> of(TableIndex index, Column column, IndexReader reader, int most) {
         ValueOrder order = ValueOrder.of(column.type());
         Set<Value> values = new HashSet<>();
-Map<Value, Long> ownBytes = new HashMap<>();
+        Map<Value, Long> ownBytes = new HashMap<>();
         var all = new Predicate.Within(column, ValueSet.range(order, null, null));
         for (IndexRun run : index.runs().values()) {
             for (DataFile part : run.parts()) {
@@ -36,9 +36,9 @@ Map<Value, Long> ownBytes = new HashMap<>();
                 for (IndexReader.Page page : reader.pages(run, part, all)) {
                     ColumnStats stats = page.bounds().stats(column);
                     if (stats.min() != null && stats.min().equals(stats.max())) {
-values.add(stats.min());
-ownBytes.merge(stats.min(), (long) page.bounds().file().length(), Long::sum);
-} else if (stats.min() instanceof Value.OfLong(long min)
+                        values.add(stats.min());
+                        ownBytes.merge(stats.min(), (long) page.bounds().file().length(), Long::sum);
+                    } else if (stats.min() instanceof Value.OfLong(long min)
                             && stats.max() instanceof Value.OfLong(long max)
                             && LongMath.saturatedSubtract(max, min)
                                     < page.bounds().rows() / 2 + 1) {
@@ -56,6 +56,9 @@ ownBytes.merge(stats.min(), (long) page.bounds().file().length(), Long::sum);
                 }
             }
         }
-        return values.stream().sorted(Comparator.comparing((Value value) -> ownBytes.getOrDefault(value, 0L)).thenComparing(order)).toList();
+        return values.stream()
+                .sorted(Comparator.comparing((Value value) -> ownBytes.getOrDefault(value, 0L))
+                        .thenComparing(order))
+                .toList();
     }
 }

@@ -1,9 +1,5 @@
 package io.tidewater.scan.index;
 
-import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.Bits;
-import java.util.Arrays;
-import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
@@ -16,7 +12,11 @@ import io.tidewater.table.parquet.PageSplicer;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,25 +72,28 @@ public final class PageEntries implements Predicate.Rows {
     @Override
     public void retain(Column column, ValueSet values, Selection selection) {
         DecodedColumn tested = column(column);
-if (shared != null || values.listed() <= 1 || tested.nulls() != null || !column.type().isLong()) {
-tested.retain(values, selection);
-return;
-}
-// A parent's children are neighbours, and only the first of them is looked up.
-long[] all = ((LongVector) tested.vector()).values();
-long[] repeats = Bits.allocate(all.length);
-for (int row = 1; row < all.length; row++) {
-repeats[row >>> 6] |= (all[row] == all[row - 1] ? 1L : 0) << row;
-}
-Selection firsts = Selection.all(all.length);
-firsts.remove(repeats);
-tested.retain(values, firsts);
-BitSet repeated = BitSet.valueOf(repeats);
-var passing = new BitSet(all.length);
-for (int first : firsts.rows()) {
-passing.set(first, repeated.nextClearBit(first + 1));
-}
-selection.retain(Arrays.copyOf(passing.toLongArray(), repeats.length));
+        if (shared != null
+                || values.listed() <= 1
+                || tested.nulls() != null
+                || !column.type().isLong()) {
+            tested.retain(values, selection);
+            return;
+        }
+        // A parent's children are neighbours, and only the first of them is looked up.
+        long[] all = ((LongVector) tested.vector()).values();
+        long[] repeats = Bits.allocate(all.length);
+        for (int row = 1; row < all.length; row++) {
+            repeats[row >>> 6] |= (all[row] == all[row - 1] ? 1L : 0) << row;
+        }
+        Selection firsts = Selection.all(all.length);
+        firsts.remove(repeats);
+        tested.retain(values, firsts);
+        BitSet repeated = BitSet.valueOf(repeats);
+        var passing = new BitSet(all.length);
+        for (int first : firsts.rows()) {
+            passing.set(first, repeated.nextClearBit(first + 1));
+        }
+        selection.retain(Arrays.copyOf(passing.toLongArray(), repeats.length));
     }
 
     @Override

@@ -55,21 +55,22 @@ public final class Gathering {
      * @param storedBytes of the disk cache, for chunks that are to be {@linkplain Chunk#noteKept kept}
      * @param unstoredBytes of the heap, for one tenant's pages that are too large for the disk
      */
-public record Limit(long rows, long bytes, long storedBytes, long unstoredBytes) {
-/** For rows that live only as long as their statement. */
-static Limit ofRows(long rows) {
-return new Limit(rows, Long.MAX_VALUE, 0, Long.MAX_VALUE);
-}
+    public record Limit(long rows, long bytes, long storedBytes, long unstoredBytes) {
+        /** For rows that live only as long as their statement. */
+        static Limit ofRows(long rows) {
+            return new Limit(rows, Long.MAX_VALUE, 0, Long.MAX_VALUE);
+        }
 
-/** For pages that one tenant fills. */
-public boolean admits(List<IndexReader.Page> pages, ChunkLayout layout) {
-return stores(pages, layout) || RunEntries.entriesOf(pages) * layout.columns().size() * BYTES_PER_VALUE <= unstoredBytes;
-}
+        /** For pages that one tenant fills. */
+        public boolean admits(List<IndexReader.Page> pages, ChunkLayout layout) {
+            return stores(pages, layout)
+                    || RunEntries.entriesOf(pages) * layout.columns().size() * BYTES_PER_VALUE <= unstoredBytes;
+        }
 
-private boolean stores(List<IndexReader.Page> pages, ChunkLayout layout) {
-return IndexReader.bytesOf(pages, layout.columns()) <= storedBytes;
-}
-}
+        private boolean stores(List<IndexReader.Page> pages, ChunkLayout layout) {
+            return IndexReader.bytesOf(pages, layout.columns()) <= storedBytes;
+        }
+    }
 
     /**
      * The rows that are sought.

@@ -246,8 +246,7 @@ final class IndexChoice {
                             .settled())
                     .filter(_ -> !gathering.foundIndexDamaged());
         }
-        var limit = Gathering.Limit.ofRows(
-                Math.clamp(spared / ROWS_PER_POINTER, FEW_ENTRIES, MOST_ENTRIES));
+        var limit = Gathering.Limit.ofRows(Math.clamp(spared / ROWS_PER_POINTER, FEW_ENTRIES, MOST_ENTRIES));
         return Work.ifAffordable(() -> gathering.read(limit, true))
                 .map(chunks -> ChunkScan.of(chunks, Predicate.All.TRUE, split.columns(), source, reference.reading()));
     }

@@ -1,7 +1,5 @@
 package io.tidewater.scan.run;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -17,6 +15,8 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -32,9 +32,9 @@ final class LiveEntries {
 
     private final Part.@Nullable Target[] files;
     private int[] selected;
-    
-/** Of all the page's entries. */
-private long[] places = {};
+
+    /** Of all the page's entries. */
+    private long[] places = {};
 
     private long[] rows = {};
 
@@ -76,9 +76,11 @@ private long[] places = {};
     void forEachStretch(Stretches action) {
         for (int from = 0, to = 1; from < selected.length; from = to++) {
             long place = places[selected[from]];
-long shift = rows[selected[from]] - from;
-while (to < selected.length && rows[selected[to]] == shift + to && places[selected[to]] == place) { to++; }
-Part.Target file = files[(int) place];
+            long shift = rows[selected[from]] - from;
+            while (to < selected.length && rows[selected[to]] == shift + to && places[selected[to]] == place) {
+                to++;
+            }
+            Part.Target file = files[(int) place];
             if (file != null) {
                 action.accept(from, to, file);
             }
@@ -102,7 +104,7 @@ Part.Target file = files[(int) place];
         if (Bits.count(bits) > 0) {
             int[] kept = Bits.clearBits(bits, selected.length);
             for (int i = 0; i < kept.length; i++) {
-                
+
                 kept[i] = selected[kept[i]];
             }
             selected = kept;
@@ -113,31 +115,33 @@ Part.Target file = files[(int) place];
         List<Part.Target> unmet = new ArrayList<>();
         Set<Part.Target> asked = Sets.newIdentityHashSet();
         long last = -1;
-for (int entry : selected) {
-if (places[entry] != last) {
-last = places[entry];
-Part.Target file = files[(int) last];
-if (file != null && !stored.containsKey(file) && asked.add(file)) {
-view.readDeletesAhead(file);
-unmet.add(file);
-}
-}
-}
-unmet.forEach(file -> stored.put(file, view.storedDeletes(file)));
-var dead = new BitSet();
-dead.set(0, selected.length);
-forEachStretch((from, to, file) -> {
-dead.clear(from, to);
-mark(requireNonNull(stored.get(file)), from, to, dead);
-mark(file.deletes().recent(), from, to, dead);
-});
-return Arrays.copyOf(dead.toLongArray(), Math.ceilDiv(selected.length, Long.SIZE));
-}
+        for (int entry : selected) {
+            if (places[entry] != last) {
+                last = places[entry];
+                Part.Target file = files[(int) last];
+                if (file != null && !stored.containsKey(file) && asked.add(file)) {
+                    view.readDeletesAhead(file);
+                    unmet.add(file);
+                }
+            }
+        }
+        unmet.forEach(file -> stored.put(file, view.storedDeletes(file)));
+        var dead = new BitSet();
+        dead.set(0, selected.length);
+        forEachStretch((from, to, file) -> {
+            dead.clear(from, to);
+            mark(requireNonNull(stored.get(file)), from, to, dead);
+            mark(file.deletes().recent(), from, to, dead);
+        });
+        return Arrays.copyOf(dead.toLongArray(), Math.ceilDiv(selected.length, Long.SIZE));
+    }
 
-private void mark(Mask deletes, int from, int to, BitSet dead) {
-int shift = rowOf(from) - from;
-for (long row = deletes.bitmap().nextValue(shift + from); row >= 0 && row < shift + to; row = deletes.bitmap().nextValue((int) row + 1)) {
-dead.set((int) row - shift);
-}
+    private void mark(Mask deletes, int from, int to, BitSet dead) {
+        int shift = rowOf(from) - from;
+        for (long row = deletes.bitmap().nextValue(shift + from);
+                row >= 0 && row < shift + to;
+                row = deletes.bitmap().nextValue((int) row + 1)) {
+            dead.set((int) row - shift);
+        }
     }
 }

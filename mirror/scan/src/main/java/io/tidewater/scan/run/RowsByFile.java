@@ -1,10 +1,8 @@
 package io.tidewater.scan.run;
 
-import java.util.function.Function;
+import io.tidewater.scan.split.Part;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
-import com.google.common.primitives.ImmutableIntArray;
-import io.tidewater.scan.split.Part;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Notes which rows of which files some entries stand for. Any thread may add to it. */
@@ -19,50 +18,50 @@ final class RowsByFile {
     record OfFile(Part.Target file, RoaringBitmap rows) {}
 
     /** Stretches of neighbouring rows, in about three bytes each, since a scan notes all that it has read. */
-private static final class Stretches {
-private final List<Part.Target> files = new ArrayList<>();
+    private static final class Stretches {
+        private final List<Part.Target> files = new ArrayList<>();
 
-/** For each: its length and whether it begins the next of the files, then its distance from the last or from the file's start. */
-private final ByteOutput bounds = new ByteOutput();
+        /** For each: its length and whether it begins the next of the files, then its distance from the last or from the file's start. */
+        private final ByteOutput bounds = new ByteOutput();
 
-private int end;
+        private int end;
 
-@SuppressWarnings("ReferenceEquality") // An equal file would only be listed again.
-void add(Part.Target file, int first, int length) {
-boolean begins = files.isEmpty() || files.getLast() != file || first < end;
-if (begins) {
-files.add(file);
-end = 0;
-}
-bounds.writeVarLong(2L * length + (begins ? 1 : 0));
-bounds.writeVarLong(first - end);
-end = first + length;
-}
+        @SuppressWarnings("ReferenceEquality") // An equal file would only be listed again.
+        void add(Part.Target file, int first, int length) {
+            boolean begins = files.isEmpty() || files.getLast() != file || first < end;
+            if (begins) {
+                files.add(file);
+                end = 0;
+            }
+            bounds.writeVarLong(2L * length + (begins ? 1 : 0));
+            bounds.writeVarLong(first - end);
+            end = first + length;
+        }
 
-void addTo(Function<Part.Target, RoaringBitmap> rowsOf) {
-var in = new ByteInput("The rows that a scan has read", bounds.toByteArray());
-long after = 0;
-for (int file = -1; in.remaining() > 0; ) {
-int head = in.readVarInt();
-file += head % 2;
-long first = (head % 2 == 1 ? 0 : after) + in.readVarInt();
-after = first + head / 2;
-rowsOf.apply(files.get(file)).add(first, after);
-}
-}
-}
+        void addTo(Function<Part.Target, RoaringBitmap> rowsOf) {
+            var in = new ByteInput("The rows that a scan has read", bounds.toByteArray());
+            long after = 0;
+            for (int file = -1; in.remaining() > 0; ) {
+                int head = in.readVarInt();
+                file += head % 2;
+                long first = (head % 2 == 1 ? 0 : after) + in.readVarInt();
+                after = first + head / 2;
+                rowsOf.apply(files.get(file)).add(first, after);
+            }
+        }
+    }
 
-private final Queue<Stretches> added = new ConcurrentLinkedQueue<>();
+    private final Queue<Stretches> added = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
 
     void add(LiveEntries entries) {
         var some = new Stretches();
-entries.forEachStretch((from, to, file) -> some.add(file, entries.rowOf(from), to - from));
-added.add(some);
-bytes.addAndGet(some.bounds.array().length + (long) Integer.BYTES * some.files.size());
-}
+        entries.forEachStretch((from, to, file) -> some.add(file, entries.rowOf(from), to - from));
+        added.add(some);
+        bytes.addAndGet(some.bounds.array().length + (long) Integer.BYTES * some.files.size());
+    }
 
-long retainedBytes() {
+    long retainedBytes() {
         return bytes.get();
     }
 
@@ -70,7 +69,7 @@ long retainedBytes() {
         Map<Part.Identity, OfFile> files = new LinkedHashMap<>();
         for (Stretches some : added) {
             some.addTo(file -> files.computeIfAbsent(file.identity(), _ -> new OfFile(file, new RoaringBitmap())).rows);
-}
-return List.copyOf(files.values());
+        }
+        return List.copyOf(files.values());
     }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import io.tidewater.scan.Batch;
-import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ReplacedRows;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.Verdict;
@@ -17,7 +16,6 @@ import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.key.KeyEncoding;
-import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.IndexDefinition;
@@ -85,7 +83,6 @@ final class RunEntries {
                 index, caches, view, rewritten, coverage, Predicate.All.of(Stream.of(filter, term)), some);
     }
 
-    
     boolean isOfOneTenant(IndexReader.Page page) {
         return page.isOfOneTenant(index.sortColumn(view.schema()));
     }
@@ -164,7 +161,9 @@ final class RunEntries {
                 rows.length == 0
                         ? List.of()
                         : output.stream()
-                                .map(column -> rows.length == source.rows() ? source.column(column).vector() : source.column(column).take(rows))
+                                .map(column -> rows.length == source.rows()
+                                        ? source.column(column).vector()
+                                        : source.column(column).take(rows))
                                 .toList());
     }
 }

@@ -1,7 +1,5 @@
 package io.tidewater.scan.slice;
 
-import io.tidewater.scan.index.IndexReader;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -11,23 +9,23 @@ import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
+import io.tidewater.scan.index.IndexReader;
 import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.run.Gathering;
 import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
-import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,7 +212,7 @@ final class KeptSlice {
      *
      */
     void keepUp(TablesAtBatch tables, long batch, Reading reading) {
-        if (++idleRounds > mostIdleRounds() || !searched.table().isOf(tables) ) {
+        if (++idleRounds > mostIdleRounds() || !searched.table().isOf(tables)) {
             drop();
             return;
         }
@@ -276,21 +274,21 @@ final class KeptSlice {
     }
 
     /** It, and all below it. */
-Stream<KeptSlice> family() {
-return Stream.concat(Stream.of(this), children.stream().flatMap(KeptSlice::family));
-}
+    Stream<KeptSlice> family() {
+        return Stream.concat(Stream.of(this), children.stream().flatMap(KeptSlice::family));
+    }
 
-long heapBytes() {
-Weight weight = slot.peek();
-return weight == null ? 0 : weight.bytes;
-}
+    long heapBytes() {
+        Weight weight = slot.peek();
+        return weight == null ? 0 : weight.bytes;
+    }
 
-long storedBytes() {
-Weight weight = slot.peek();
-return weight == null ? 0 : weight.storedBytes;
-}
+    long storedBytes() {
+        Weight weight = slot.peek();
+        return weight == null ? 0 : weight.storedBytes;
+    }
 
-/** Whether another place of its tenant has all the values that this one has. It remembers that, so as to compare only changes the next time. */
+    /** Whether another place of its tenant has all the values that this one has. It remembers that, so as to compare only changes the next time. */
     @SuppressWarnings("ReferenceEquality") // A slice that has not changed shares its list.
     boolean liesWithin(KeptSlice outer, Containment claim) {
         Containment earlier = null;
@@ -400,8 +398,10 @@ return weight == null ? 0 : weight.storedBytes;
         }
         Slice slice = !onlySmall
                         && ((expectedRows > rows && rows < most)
-                                || (inRuns && above != null && !mayFit(parts, layout, limit(rows)))) ? null : load(maker(tables, reading, rows), layout, above);
-if (slice != null) {
+                                || (inRuns && above != null && !mayFit(parts, layout, limit(rows))))
+                ? null
+                : load(maker(tables, reading, rows), layout, above);
+        if (slice != null) {
             allowance = FIRST_ALLOWANCE;
             caches().slices().noteLoaded();
             if (above == null) {
@@ -414,17 +414,17 @@ if (slice != null) {
     }
 
     /** For a child, by the pages that are all its own, which spares listing its parents. */
-private boolean mayFit(TableParts parts, ChunkLayout layout, Gathering.Limit limit) {
-TableIndex index = requireNonNull(searched.index(parts, layout.ids()));
-try {
-return !index.definition().isChild() || limit.admits(searched.pagesFilledBy(parts, index, tenant), layout);
-} catch (IndexReader.Damaged _) {
-// The load will meet that too, and ask for the repair.
-return true;
-}
-}
+    private boolean mayFit(TableParts parts, ChunkLayout layout, Gathering.Limit limit) {
+        TableIndex index = requireNonNull(searched.index(parts, layout.ids()));
+        try {
+            return !index.definition().isChild() || limit.admits(searched.pagesFilledBy(parts, index, tenant), layout);
+        } catch (IndexReader.Damaged _) {
+            // The load will meet that too, and ask for the repair.
+            return true;
+        }
+    }
 
-private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Slice above) {
+    private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Slice above) {
         if (parent == null) {
             ColumnType type = searched.column().type();
             return maker.load(layout, SliceValues.of(ColumnVector.repeat(type, tenant, 1), ValueOrder.of(type)), null);
@@ -445,19 +445,23 @@ private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Sli
 
     private SliceMaker maker(TablesAtBatch tables, Reading reading, long rows) {
         return new SliceMaker(searched, tables, reading, limit(rows));
-}
+    }
 
-private Gathering.Limit limit(long rows) {
-Storage storage = caches().storage();
-long bytes = Math.min(mostBytes(), Math.max(SliceRoom.SMALL_BYTES, caches().slices().heapRoom().allowedBytes()));
-// A query holds the columns that it reads, which take about twice as much decoded.
-long storedBytes = Math.min(mostBytes() / 2, caches().slices().diskRoom().allowedBytes());
-// What is too large for a larger disk would only move there later, and push smaller slices out.
-boolean diskDecides = storage.disk().capacityBytes() > storage.memory().capacityBytes();
-return new Gathering.Limit(rows, bytes, storedBytes, diskDecides ? Math.min(bytes, SliceRoom.SMALL_BYTES) : bytes);
-}
+    private Gathering.Limit limit(long rows) {
+        Storage storage = caches().storage();
+        long bytes = Math.min(
+                mostBytes(),
+                Math.max(SliceRoom.SMALL_BYTES, caches().slices().heapRoom().allowedBytes()));
+        // A query holds the columns that it reads, which take about twice as much decoded.
+        long storedBytes =
+                Math.min(mostBytes() / 2, caches().slices().diskRoom().allowedBytes());
+        // What is too large for a larger disk would only move there later, and push smaller slices out.
+        boolean diskDecides = storage.disk().capacityBytes() > storage.memory().capacityBytes();
+        return new Gathering.Limit(
+                rows, bytes, storedBytes, diskDecides ? Math.min(bytes, SliceRoom.SMALL_BYTES) : bytes);
+    }
 
-private TableCaches caches() {
+    private TableCaches caches() {
         return searched.table().caches();
     }
 

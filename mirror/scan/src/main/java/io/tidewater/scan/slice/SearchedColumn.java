@@ -1,10 +1,10 @@
 package io.tidewater.scan.slice;
 
-import io.tidewater.scan.index.IndexReader;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.index.IndexDemand;
+import io.tidewater.scan.index.IndexReader;
 import io.tidewater.scan.index.Indexes;
 import io.tidewater.scan.run.StatementScans;
 import io.tidewater.scan.split.TableParts;
@@ -187,18 +187,26 @@ final class SearchedColumn {
     /** Starts to fetch the tenant's pages. It may wait for the runs' directories. */
     void fetchTenant(TableParts parts, TableIndex index, Value tenant) {
         table.caches().indexReader().fetchSoon(pagesOf(parts, index, tenant), layout.columns());
-}
+    }
 
-List<IndexReader.Page> pagesFilledBy(TableParts parts, TableIndex index, Value tenant) {
-Column sorted = index.definition().sortColumn(parts.table().schema());
-return pagesOf(parts, index, tenant).stream().filter(page -> page.isOfOneTenant(sorted)).toList();
-}
+    List<IndexReader.Page> pagesFilledBy(TableParts parts, TableIndex index, Value tenant) {
+        Column sorted = index.definition().sortColumn(parts.table().schema());
+        return pagesOf(parts, index, tenant).stream()
+                .filter(page -> page.isOfOneTenant(sorted))
+                .toList();
+    }
 
-private List<IndexReader.Page> pagesOf(TableParts parts, TableIndex index, Value tenant) {
-return table.caches().indexReader().pagesOf(parts.table().schema(), index.definition(), coverage(parts, index).runs(), tenant);
-}
+    private List<IndexReader.Page> pagesOf(TableParts parts, TableIndex index, Value tenant) {
+        return table.caches()
+                .indexReader()
+                .pagesOf(
+                        parts.table().schema(),
+                        index.definition(),
+                        coverage(parts, index).runs(),
+                        tenant);
+    }
 
-private Coverage coverage(TableParts parts, TableIndex index) {
+    private Coverage coverage(TableParts parts, TableIndex index) {
         return table.caches()
                 .of(table.schema().id())
                 .coverage(parts, index, table.overlay().afterPosition());

@@ -35,11 +35,11 @@ final class SliceRoom {
     }
 
     /** Whether {@link #restoreReserve} would drop anything. */
-boolean isCrowded() {
-return cache.roomInShelter() < reserve() && largestKept > SMALL_BYTES;
-}
+    boolean isCrowded() {
+        return cache.roomInShelter() < reserve() && largestKept > SMALL_BYTES;
+    }
 
-void restoreReserve(List<KeptSlice> slices) {
+    void restoreReserve(List<KeptSlice> slices) {
         if (cache.roomInShelter() < reserve()) {
             List<KeptSlice> largestFirst = slices.stream()
                     .map(slice -> Map.entry(slice, size.applyAsLong(slice)))

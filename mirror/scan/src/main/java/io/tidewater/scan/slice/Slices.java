@@ -35,34 +35,34 @@ public final class Slices {
     private static final int MOST_LOADS_AHEAD = 16;
 
     private static final int SHARE_OF_FREE_HEAP = 3;
-private static final int SHARE_OF_FREE_DISK = 8;
+    private static final int SHARE_OF_FREE_DISK = 8;
 
-private record Mark(long nanos, long batch, long position) {}
+    private record Mark(long nanos, long batch, long position) {}
 
     private final TableCaches caches;
     private final Map<Integer, TableSlices> tables = new ConcurrentHashMap<>();
     private final AtomicLong overlayBytes = new AtomicLong();
     private final AtomicLong loads = new AtomicLong();
     private final Errands loadsAhead;
-private final SliceRoom heapRoom;
-private final SliceRoom diskRoom;
+    private final SliceRoom heapRoom;
+    private final SliceRoom diskRoom;
     /** What was served at each of the last rounds. */
     private final Deque<Mark> marks = new ArrayDeque<>();
 
     public Slices(TableCaches caches) {
         this.caches = caches;
         loadsAhead = new Errands(caches.storage().environment().io(), MOST_LOADS_AHEAD, 16 * MOST_LOADS_AHEAD);
-heapRoom = new SliceRoom(caches.storage().memory(), SHARE_OF_FREE_HEAP, KeptSlice::heapBytes);
-diskRoom = new SliceRoom(caches.storage().disk(), SHARE_OF_FREE_DISK, KeptSlice::storedBytes);
-}
+        heapRoom = new SliceRoom(caches.storage().memory(), SHARE_OF_FREE_HEAP, KeptSlice::heapBytes);
+        diskRoom = new SliceRoom(caches.storage().disk(), SHARE_OF_FREE_DISK, KeptSlice::storedBytes);
+    }
 
-SliceRoom heapRoom() {
-return heapRoom;
-}
+    SliceRoom heapRoom() {
+        return heapRoom;
+    }
 
-SliceRoom diskRoom() {
-return diskRoom;
-}
+    SliceRoom diskRoom() {
+        return diskRoom;
+    }
 
     /** It may not {@linkplain TableSlices#serves serve} a snapshot from before the table's columns last changed. */
     TableSlices of(TableAt table) {
@@ -162,7 +162,9 @@ return diskRoom;
             oldest = marks.removeFirst();
         }
         restoreReserves();
-for (TableSlices table : tables.values()) { for (SearchedColumn column : table.searchedColumns()) { column.noteRound();
+        for (TableSlices table : tables.values()) {
+            for (SearchedColumn column : table.searchedColumns()) {
+                column.noteRound();
                 column.present().trim(oldest.batch);
                 for (KeptSlice slice : column.slices()) {
                     keepUp(slice, served.get(), oldest.batch);
@@ -184,19 +186,23 @@ for (TableSlices table : tables.values()) { for (SearchedColumn column : table.s
     }
 
     /** For whoever loads faster than rounds of upkeep make room. */
-void makeRoom() {
-if (diskRoom.isCrowded() || heapRoom.isCrowded()) {
-restoreReserves();
-}
-}
+    void makeRoom() {
+        if (diskRoom.isCrowded() || heapRoom.isCrowded()) {
+            restoreReserves();
+        }
+    }
 
-private void restoreReserves() {
-List<KeptSlice> all = tables.values().stream().flatMap(table -> table.searchedColumns().stream()).flatMap(column -> column.slices().stream()).flatMap(KeptSlice::family).toList();
-diskRoom.restoreReserve(all);
-heapRoom.restoreReserve(all);
-}
+    private void restoreReserves() {
+        List<KeptSlice> all = tables.values().stream()
+                .flatMap(table -> table.searchedColumns().stream())
+                .flatMap(column -> column.slices().stream())
+                .flatMap(KeptSlice::family)
+                .toList();
+        diskRoom.restoreReserve(all);
+        heapRoom.restoreReserve(all);
+    }
 
-private void keepUp(KeptSlice slice, TablesAtBatch served, long batch) {
+    private void keepUp(KeptSlice slice, TablesAtBatch served, long batch) {
         try {
             slice.keepUp(served, batch, new Reading(caches.storage(), Cancellation.NONE));
         } catch (MissingFileException | CorruptDataException | ReadException | LocalBytes.Lost _) {

@@ -82,7 +82,7 @@ final class TenantLoader implements Tenants {
     public boolean load(Value tenant, Cancellation cancellation) {
         Storage storage = named.table().caches().storage();
         slices.makeRoom();
-List<Member> members = hasRoom(storage.memory()) && hasRoom(storage.disk()) ? members(true) : List.of();
+        List<Member> members = hasRoom(storage.memory()) && hasRoom(storage.disk()) ? members(true) : List.of();
         load(tenant, members, cancellation);
         return !members.isEmpty();
     }
@@ -91,8 +91,11 @@ List<Member> members = hasRoom(storage.memory()) && hasRoom(storage.disk()) ? me
     public boolean hasRoomToSpare() {
         Storage storage = named.table().caches().storage();
         // What an index that is still being built will need is not known yet.
-return tables.indexedTables().stream().allMatch(table -> table.indexes().values().stream().allMatch(index -> Tenants.isBuilt(index, table))) && Stream.of(storage.memory(), storage.disk())
-                .allMatch(cache -> cache.roomInShelter() > cache.shelterBytes() / SHARE_NOT_SPARED);
+        return tables.indexedTables().stream()
+                        .allMatch(table ->
+                                table.indexes().values().stream().allMatch(index -> Tenants.isBuilt(index, table)))
+                && Stream.of(storage.memory(), storage.disk())
+                        .allMatch(cache -> cache.roomInShelter() > cache.shelterBytes() / SHARE_NOT_SPARED);
     }
 
     private static boolean hasRoom(BoundedCache cache) {

@@ -1,9 +1,9 @@
 package io.tidewater.scan.slice;
 
-import io.tidewater.table.state.TableState;
-import io.tidewater.table.state.TableIndex;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
 import java.util.List;
 
 /** What a node holds of the tenants that one column names. It only ever changes what a query costs. */
@@ -15,12 +15,12 @@ public interface Tenants {
 
     double LEAST_COVERAGE = 0.95;
 
-/** Whether an index covers enough of its table, in few enough runs, for tenants to be loaded from it. */
-static boolean isBuilt(TableIndex index, TableState table) {
-return index.runs().size() <= MOST_RUNS && index.liveRows(table) >= LEAST_COVERAGE * table.liveRows();
-}
+    /** Whether an index covers enough of its table, in few enough runs, for tenants to be loaded from it. */
+    static boolean isBuilt(TableIndex index, TableState table) {
+        return index.runs().size() <= MOST_RUNS && index.liveRows(table) >= LEAST_COVERAGE * table.liveRows();
+    }
 
-default boolean holds(Value tenant) {
+    default boolean holds(Value tenant) {
         return false;
     }
 

@@ -129,24 +129,35 @@ public final class Warmer {
                 requests.add(() -> bytes.read(part.indexOffset(), part.indexLength()));
             }
         }
-        long room = storage.disk().capacityBytes() / CACHE_SHARE;
-        List<List<DataFile>> wanted = new ArrayList<>();
-        wanted.add(runs.stream().flatMap(run -> run.links().stream()).toList());
-        indexes.forEach(index -> wanted.add(index.runs().values().stream()
-                .flatMap(run -> run.parts().stream())
-                .toList()));
-        for (List<DataFile> parts : wanted) {
-            room -= parts.stream().mapToLong(DataFile::length).sum();
-            if (room >= 0) {
-                parts.stream()
-                        .map(caches.indexReader()::bytesOf)
-                        .filter(bytes -> !bytes.holds(0, bytes.size()))
-                        .forEach(bytes -> requests.addAll(bytes.blockLoads()));
-            }
+        var _ = addIfWithin(
+                storage.disk().capacityBytes() / CACHE_SHARE,
+                runs.stream().flatMap(run -> run.links().stream()).toList(),
+                requests);
+        // Unlike links, pages are not sheltered. Beside many slices they would be evicted, and fetched for ever.
+        long room = storage.disk().unshelteredBytes() / CACHE_SHARE;
+        for (TableIndex index : indexes) {
+            room -= addIfWithin(
+                    room,
+                    index.runs().values().stream()
+                            .flatMap(run -> run.parts().stream())
+                            .toList(),
+                    requests);
         }
         if (!requests.isEmpty() && storage.diskProblem().isEmpty()) {
             run(Lists.transform(requests, Warmer::unlessLost));
         }
+    }
+
+    /** Returns their size. */
+    private long addIfWithin(long room, List<DataFile> parts, List<Runnable> requests) {
+        long size = parts.stream().mapToLong(DataFile::length).sum();
+        if (size <= room) {
+            parts.stream()
+                    .map(caches.indexReader()::bytesOf)
+                    .filter(bytes -> !bytes.holds(0, bytes.size()))
+                    .forEach(bytes -> requests.addAll(bytes.blockLoads()));
+        }
+        return size;
     }
 
     /** A query that needs a lost run asks for its repair. */
