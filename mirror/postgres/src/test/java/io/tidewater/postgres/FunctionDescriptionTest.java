@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import io.tidewater.table.schema.SourceRoutine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
@@ -106,6 +107,43 @@ class FunctionDescriptionTest extends OnEachVersion {
         assertThat(function(rig.at(end), "abs").namespace()).isEqualTo("after");
         Eventually.until(
                 "it is described again", () -> text(rig.published(), "abs").isPresent());
+    }
+
+    @Test
+    void anUnseenOverloadCountsAtOnceThoughOtherDdlOnFunctionsIsUnread() throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE FUNCTION other() RETURNS int RETURN 1");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.unannounced("CREATE FUNCTION abs(text) RETURNS int RETURN 1");
+        rig.sql("INSERT INTO t VALUES (1)");
+        long end = rig.endOfLog();
+        rig.sql("CREATE OR REPLACE FUNCTION other() RETURNS int RETURN 2");
+        rig.startCapture();
+        rig.caughtUp();
+
+        assertThat(SourceFunction.all(rig.at(end).database())).extracting(SourceFunction::name).contains("abs");
+        assertThat(text(rig.at(end), "other")).contains("RETURN 1");
+    }
+
+    @Test
+    void anOverloadThatIsMadeWhileItsTypeIsRenamedCountsFromTheLaterCommit() throws Exception {
+        rig.sql("CREATE TYPE before AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        try (Connection slow = rig.connect()) {
+            slow.createStatement().execute("BEGIN; ALTER TYPE before RENAME TO after");
+            rig.sql("""
+                    CREATE FUNCTION concat(before, text) RETURNS text RETURN 'own';
+                    CREATE OPERATOR || (LEFTARG = before, RIGHTARG = text, FUNCTION = concat)""");
+            rig.settled();
+            slow.createStatement().execute("COMMIT");
+        }
+        rig.sql("INSERT INTO t VALUES (1)");
+        long end = rig.endOfLog();
+        rig.caughtUp();
+
+        assertThat(function(rig.at(end), "concat").signature().toString()).contains("after");
+        assertThat(SourceRoutine.byName(rig.at(end).database()).toString()).contains("after");
     }
 
     private static Optional<String> text(Snapshot snapshot, String name) {

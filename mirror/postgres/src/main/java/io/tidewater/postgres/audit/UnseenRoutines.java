@@ -1,5 +1,6 @@
 package io.tidewater.postgres.audit;
 
+import com.google.common.collect.Streams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -25,13 +26,26 @@ final class UnseenRoutines {
     /** What stands for them in {@link Tripwires}, and in the receipts of functions' notices. */
     static final long KEY = 4;
 
-    private record Outline(long oid, long stamp, String namespace, String name) {}
+    /** @param types those of its arguments, as they were declared */
+    private record Outline(long oid, long stamp, String namespace, String name, List<String> types) {
+        /** A table's row type goes by its oid, so its name does not count. */
+        boolean hasNamesOf(SourceFunction known) {
+            return known.namespace().equals(namespace)
+                    && known.name().equals(name)
+                    && known.declaration().stream()
+                            .flatMap(it -> Streams.zip(
+                                    it.arguments().stream().map(SourceFunction.Argument::type),
+                                    types.stream(),
+                                    (then, now) -> then.relation() != 0 || then.name().equals(now)))
+                            .allMatch(Boolean::booleanValue);
+        }
+    }
 
     private final MirrorCatalog catalog;
     private final Receipts receipts;
     private final Copier.Requests requests;
 
-    /** The places of the notices that must come before the mirror can be compared with the source. */
+    /** The places of the notices that must come before the mirror can be compared with the source in full. */
     private Collection<Long> awaited = List.of();
 
     UnseenRoutines(MirrorCatalog catalog, Receipts receipts, Copier.Requests requests) {
@@ -76,15 +90,14 @@ final class UnseenRoutines {
                 receipts.link()
                         .query(
                                 """
-                                SELECT id::bigint, stamp, schema, proname FROM @mirror@.own_functions() JOIN pg_proc p ON p.oid = id
-                                WHERE @mirror@.is_convertible(schema || proname)""",
-                                row -> new Outline(row.getLong(1), row.getLong(2), row.getString(3), row.getString(4))),
+                                SELECT id::bigint, stamp, schema, proname, types FROM @mirror@.own_functions() JOIN pg_proc p ON p.oid = id,
+                                  LATERAL (SELECT ARRAY(SELECT format_type(unnest(coalesce(proallargtypes, proargtypes::oid[])), NULL))) t(types)
+                                WHERE @mirror@.is_convertible(concat(schema, proname, types))""",
+                                row -> new Outline(row.getLong(1), row.getLong(2), row.getString(3), row.getString(4),
+                                        List.of((String[]) row.getArray(5).getArray()))),
                 Outline::oid);
         // After the outlines, so that it has the notices of all DDL that they show.
         awaited = receipts.awaited(endOfCommit).get(KEY);
-        if (!awaited.isEmpty()) {
-            return;
-        }
         // A grant writes a function's row too, and its notice names none.
         Set<Long> writers = Set.copyOf(receipts.link()
                 .query(
@@ -92,19 +105,19 @@ final class UnseenRoutines {
                         row -> row.getLong(1)));
         Map<Long, SourceFunction> known = Maps.uniqueIndex(SourceFunction.all(catalog.database()), SourceFunction::oid);
         List<Long> stale = Sets.union(now.keySet(), known.keySet()).stream()
-                .filter(oid -> !agree(known.get(oid), now.get(oid), writers))
+                .filter(oid -> isStale(known.get(oid), now.get(oid), writers))
                 .toList();
         if (!stale.isEmpty()) {
             doubt(stale);
         }
     }
 
-    private static boolean agree(@Nullable SourceFunction known, @Nullable Outline now, Set<Long> writers) {
-        return known != null
-                && now != null
-                && known.namespace().equals(now.namespace())
-                && known.name().equals(now.name())
-                && (known.stamp() == now.stamp() || writers.contains(now.stamp()));
+    /** A notice that is on its way may explain a drop or another name, but no row that a transaction without notices wrote. */
+    private boolean isStale(@Nullable SourceFunction known, @Nullable Outline now, Set<Long> writers) {
+        if (now != null && !writers.contains(now.stamp()) && (known == null || known.stamp() != now.stamp())) {
+            return true;
+        }
+        return awaited.isEmpty() && (known == null || now == null || !now.hasNamesOf(known));
     }
 
     /** The source's catalog is ahead of the stream, so what it says is only good for making calls wait. */

@@ -53,6 +53,18 @@ BEGIN RETURN coalesce((
   format_type(t.oid, typmod)));
 END $$;
 
+-- A type, and those under it if it is a domain.
+CREATE OR REPLACE FUNCTION @mirror@.types_under (declared oid) RETURNS SETOF pg_type LANGUAGE plpgsql STABLE AS $$
+DECLARE t pg_type;
+BEGIN
+  WHILE declared <> 0 LOOP
+    SELECT * INTO t FROM pg_type WHERE oid = declared;
+    EXIT WHEN NOT FOUND;
+    RETURN NEXT t;
+    declared := t.typbasetype;
+  END LOOP;
+END $$;
+
 -- The domains that a type is or holds, through other domains and arrays.
 CREATE OR REPLACE FUNCTION @mirror@.describe_domains (declared oid) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE
 SET

@@ -8,18 +8,6 @@ CREATE OR REPLACE FUNCTION @mirror@.own_functions () RETURNS TABLE (id oid, stam
     AND CASE WHEN extname IN ('citext', 'intarray') THEN NOT EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND oid < 16384) ELSE true END
 $$;
 
--- A type, and those under it if it is a domain.
-CREATE OR REPLACE FUNCTION @mirror@.types_under (declared oid) RETURNS SETOF pg_type LANGUAGE plpgsql STABLE AS $$
-DECLARE t pg_type;
-BEGIN
-  WHILE declared <> 0 LOOP
-    SELECT * INTO t FROM pg_type WHERE oid = declared;
-    EXIT WHEN NOT FOUND;
-    RETURN NEXT t;
-    declared := t.typbasetype;
-  END LOOP;
-END $$;
-
 -- The columns of a table or view are not listed: the mirror knows them as of each position.
 CREATE OR REPLACE FUNCTION @mirror@.function_type (declared oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -58,14 +58,17 @@ CREATE OR REPLACE FUNCTION @mirror@.table_versions (wires int[]) RETURNS TABLE (
   GROUP BY root, wire
 $$;
 
--- The same for what trips no wire: the labels of enums, what extensions claim, and the functions, operators and casts.
+-- The same for what trips no wire: the labels of enums, what extensions claim, and the functions, operators and casts with their types.
 CREATE OR REPLACE FUNCTION @mirror@.other_versions () RETURNS TABLE (labels text, claims text, routines text) LANGUAGE sql STABLE AS $$
   SELECT (SELECT concat(sum(hashtext(xmin::text))) FROM pg_enum),
     (SELECT concat(sum(hashoid(relation))) FROM (SELECT relation FROM @mirror@.taken_over() UNION ALL
       SELECT objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e') claims),
     (SELECT concat(count(*), ' ', sum(xmin::text::bigint)) FROM (
       SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
-      UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_namespace) routines)
+      UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_namespace
+      UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (ARRAY(SELECT t.oid FROM (
+        SELECT DISTINCT refobjid FROM pg_depend WHERE classid = ANY ('{pg_proc,pg_cast}'::regclass[]) AND refclassid = 'pg_type'::regclass
+      ) used, @mirror@.types_under(refobjid) t))) routines)
 $$;
 
 -- Version 0.4.0 had these.
