@@ -1,5 +1,9 @@
 package io.tidewater.postgres;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.sql.SQLException;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -94,6 +98,26 @@ class RetypedGeneratedColumnsTest extends OnEachVersion {
         gate.open();
 
         assertThat(differing("t")).containsExactly("tax");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PREPARE TRANSACTION 'generated'"})
+    void theCheckAfterAFunctionIsReplacedWaitsForRowsOfItsOldBody(String pause) throws SQLException {
+        rig.set("source.audit_interval", "1h");
+        rig.sql("""
+                CREATE FUNCTION scaled(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+                CREATE TABLE t (id int PRIMARY KEY, n int GENERATED ALWAYS AS (scaled(id)) STORED);
+                CREATE TABLE idle (LIKE t INCLUDING ALL); INSERT INTO idle VALUES (1)""");
+        rig.start();
+        assertThat(differing("t")).isEmpty();
+        try (Connection slow = rig.connect()) {
+            slow.createStatement().execute("BEGIN; INSERT INTO t VALUES (1); " + pause);
+            rig.sql("CREATE OR REPLACE FUNCTION scaled(int) RETURNS int IMMUTABLE RETURN $1 * 3");
+            assertThat(differing("idle")).containsExactly("n");
+            slow.createStatement().execute(pause.isEmpty() ? "COMMIT" : "COMMIT PREPARED 'generated'");
+        }
+
+        assertThat(differing("t")).containsExactly("n");
     }
 
     @Test
