@@ -1,5 +1,9 @@
 package io.tidewater.postgres;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidewater.postgres.install.Exclusions;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +26,35 @@ class OddSourceTest extends OnEachVersion {
             CREATE EVENT TRIGGER protect ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION public.protect()""";
     private static final String REFUSAL =
             "public.odd is left out, since preparing it fails: an extension manages this table.";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEventTriggerThatRefusesAllDdlDoesNotStopCapture(boolean superuser) throws IOException {
+        Roles.create(rig);
+        Roles.as(rig, "owner", "CREATE TABLE users (id int PRIMARY KEY, password text)");
+        rig.set("source.exclude_columns", "password");
+        Roles.install(rig, superuser);
+        rig.sql("GRANT SET ON PARAMETER session_replication_role TO mirror");
+        rig.start();
+        rig.sql("""
+                CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'the schema is frozen'; END $$;
+                CREATE EVENT TRIGGER forbid ON ddl_command_start EXECUTE FUNCTION forbid()""");
+        try {
+            rig.sql("TRUNCATE users; INSERT INTO users VALUES (1, 'hidden')");
+            String file = rig.query("SELECT pg_relation_filenode('users')").getFirst();
+            Eventually.until(
+                    "the record has the new file",
+                    () -> rig.settled().database().topic(Exclusions.RECORD).toString().contains(file));
+            rig.stopCapture();
+            rig.sql("INSERT INTO users VALUES (2, 'hidden')");
+            rig.startCapture();
+            Eventually.until("capture serves", () -> rig.report().serving());
+
+            assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1", "2")));
+        } finally {
+            rig.sql("DROP EVENT TRIGGER forbid");
+        }
+    }
 
     @Test
     void aTableThatRefusesDdlIsLeftOutAndNamedUntilARestartCanPrepareIt() {

@@ -16,7 +16,7 @@ CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound () RETURNS boolean LANGUAG
 -- Whoever changes the bound calls one of these two first. This one is for installations, whose trials must not wait for another.
 CREATE OR REPLACE FUNCTION @mirror@.reset_headroom () RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS 'SELECT true';
+  PERFORM @mirror@.write_state('CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS ''SELECT true''');
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.withdraw_headroom () RETURNS void LANGUAGE plpgsql AS $$
@@ -39,7 +39,7 @@ BEGIN
     (restart_lsn, nullif(pg_size_bytes(kept), -1) / 2)) bounds(since, bound)
   WHERE slot_name = '@mirror@';
   IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = '@mirror@.may_be_near_bound'::regproc AND prosrc = body) THEN
-    EXECUTE format('CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS %L', body);
+    PERFORM @mirror@.write_state(format('CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS %L', body));
   END IF;
 EXCEPTION WHEN OTHERS THEN
 END $$;

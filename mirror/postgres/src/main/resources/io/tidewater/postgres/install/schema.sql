@@ -5,6 +5,18 @@ CREATE SCHEMA IF NOT EXISTS @mirror@;
 -- Until ddl.sql replaces it, this keeps the event triggers from running what is half installed.
 CREATE OR REPLACE FUNCTION @mirror@.on_ddl () RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN END $$;
 
+-- Replaces a function that only holds capture's state. That changes nothing of the application's schema, so if this role
+-- may, it does so without firing ordinary event triggers.
+CREATE OR REPLACE FUNCTION @mirror@.write_state (statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  former text := current_setting('session_replication_role');
+  may_set boolean := has_parameter_privilege('session_replication_role', 'SET');
+BEGIN
+  PERFORM set_config('session_replication_role', 'replica', true) WHERE may_set;
+  EXECUTE statement;
+  PERFORM set_config('session_replication_role', former, true) WHERE may_set;
+END $$;
+
 -- Keeps a value as a function that returns it. Replacing one holds up no caller, and plans hold it as a constant.
 CREATE OR REPLACE FUNCTION @mirror@.keep (name text, value jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE body text := format('SELECT %L::jsonb', value);
@@ -12,7 +24,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc('@mirror@.' || name) AND prosrc = body) THEN
     -- This locks it against DROP alone, which then waits, where it would fail on a row that was replaced meanwhile.
     PERFORM pg_get_object_address('function', ARRAY['@mirror@', name], '{}') WHERE to_regproc('@mirror@.' || name) IS NOT NULL;
-    EXECUTE format('CREATE OR REPLACE FUNCTION @mirror@.%I() RETURNS jsonb LANGUAGE sql IMMUTABLE AS %L', name, body);
+    PERFORM @mirror@.write_state(format('CREATE OR REPLACE FUNCTION @mirror@.%I() RETURNS jsonb LANGUAGE sql IMMUTABLE AS %L', name, body));
   END IF;
 END $$;
 
