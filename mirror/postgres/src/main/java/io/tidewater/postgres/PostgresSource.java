@@ -219,11 +219,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                             .formatted(database));
         }
         String identity = Installation.databaseIdentity(link);
-        Exclusions.recall(
-                link,
-                context.config(),
-                catalog,
-                cursor.stream().allMatch(it -> it.identity().equals(identity)));
+        boolean sameDatabase = cursor.stream().allMatch(it -> it.identity().equals(identity));
+        if (!sameDatabase) {
+            Exclusions.refuseUnwatchedMove(link, context.config(), catalog);
+        }
+        Exclusions.recall(link, context.config(), catalog, sameDatabase);
         boolean sameHistory = cursor.filter(
                         it -> it.identity().equals(identity) && Bookmark.of(it).isFrom(server))
                 .isPresent();

@@ -1,5 +1,9 @@
 package io.tidewater.postgres;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import io.tidewater.postgres.install.PartingRecord;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -139,6 +143,7 @@ class AllowListTest extends OnEachVersion {
                 INSERT INTO log VALUES (1), (2)""");
         if (dumps) {
             rig.reloadFromDump();
+            rig.set("source.revision", "2");
         } else {
             rig.sql("ALTER TABLE notes RENAME TO old_notes");
         }
@@ -183,6 +188,32 @@ class AllowListTest extends OnEachVersion {
         rig.sql("ALTER TABLE sales ALTER n TYPE text", "GRANT SELECT (id) ON sales TO PUBLIC", "VACUUM FULL sales");
         restartWith("source.allow_columns", "users.email");
         assertThat(rig.contents()).containsEntry("users", List.of("1|hidden")).containsEntry("sales", List.of("1|2"));
+    }
+
+    @Test
+    void laterDdlDoesNotVouchForAnUnseenChangeOfType() throws IOException {
+        expectUnseenDdl();
+        List<String> tables = List.of("altered", "granted", "together", "sound");
+        tables.forEach(table -> rig.sql(
+                "CREATE TABLE %s AS SELECT 1 AS id, 'a@x' AS email, 'hidden' AS password".formatted(table)));
+        rig.set("source.exclude_columns", "password");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        String fill = UNSEEN + "ALTER TABLE %s ALTER email TYPE text USING password;";
+
+        rig.sql(
+                fill.formatted("altered"),
+                "ALTER TABLE altered ALTER email SET NOT NULL",
+                fill.formatted("granted"),
+                "GRANT SELECT (email) ON granted TO PUBLIC",
+                fill.formatted("together") + "SET LOCAL event_triggers = on; ALTER TABLE together SET (fillfactor = 90)",
+                "VACUUM FULL sound",
+                "GRANT SELECT (email) ON sound TO PUBLIC; GRANT SELECT (id) ON sound TO PUBLIC",
+                "ALTER TABLE sound ALTER email TYPE varchar(9); ALTER TABLE sound ALTER email SET NOT NULL");
+        restartWith();
+
+        assertThat(rig.contents()).isEqualTo(Map.of("altered", ID, "granted", ID, "together", ID, "sound", USER));
     }
 
     @ParameterizedTest
@@ -270,6 +301,37 @@ class AllowListTest extends OnEachVersion {
     }
 
     @Test
+    void nothingIsPublishedAfterAnUninstallAndADumpUntilTheRevisionIsRaised(@TempDir Path folder) throws Exception {
+        excludeKeysAndPasswords();
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        var parting = new PartingRecord(folder);
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            parting.save(link);
+        }
+        uninstallMirror();
+        rig.sql("ALTER TABLE users DROP email; ALTER TABLE users RENAME password TO email; ALTER TABLE users ADD password text");
+        rig.reloadFromDump();
+        String refusal = "set source.revision to 2";
+
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            assertThatThrownBy(() -> parting.install(link, rig.config())).hasMessageContaining(refusal);
+            rig.install(); // As from another folder, which lacks that record.
+            rig.startCapture();
+            rig.awaitProblem(refusal);
+            rig.stopCapture();
+            assertThat(MirrorRig.rows(rig.published(), MirrorRig.table(rig.published(), "users"))).isEqualTo(USER);
+
+            rig.set("source.exclude_columns", "users.password,users.email");
+            rig.set("source.revision", "2");
+            parting.install(link, rig.config());
+        }
+        restartWith();
+        assertThat(rig.contents()).isEqualTo(Map.of("users", ID));
+    }
+
+    @Test
     void aTableThatMayHaveSwappedNamesBetweenAnUninstallAndADumpIsWithheld() throws Exception {
         excludeKeysAndPasswords();
         rig.sql("CREATE TABLE labels (LIKE keys)");
@@ -279,6 +341,7 @@ class AllowListTest extends OnEachVersion {
         uninstallMirror();
         rig.sql("ALTER TABLE keys RENAME TO x; ALTER TABLE labels RENAME TO keys; ALTER TABLE x RENAME TO labels");
         rig.reloadFromDump();
+        rig.set("source.revision", "2");
         rig.install();
         restartWith();
 
@@ -368,6 +431,7 @@ class AllowListTest extends OnEachVersion {
                 ALTER TABLE swapped RENAME email TO x; ALTER TABLE swapped RENAME password TO email; ALTER TABLE swapped RENAME x TO password;
                 ALTER TABLE shifted DROP email; ALTER TABLE shifted RENAME password TO email""");
         rig.reloadFromDump();
+        rig.set("source.revision", uninstalls ? "2" : "1");
         rig.install();
         restartWith();
 
@@ -384,6 +448,7 @@ class AllowListTest extends OnEachVersion {
         uninstallMirror();
         rig.sql("DROP TABLE samples; ALTER TABLE users RENAME TO samples");
         rig.reloadFromDump();
+        rig.set("source.revision", "2");
         rig.install();
         restartWith();
 

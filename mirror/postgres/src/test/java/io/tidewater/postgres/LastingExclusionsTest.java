@@ -189,6 +189,7 @@ class LastingExclusionsTest extends OnEachVersion {
             try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
                 Installation.uninstall(link, _ -> {});
             }
+            rig.set("source.revision", "2");
         }
         rig.reloadFromDump();
         rig.sql("""

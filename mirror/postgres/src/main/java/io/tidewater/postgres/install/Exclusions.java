@@ -1,5 +1,6 @@
 package io.tidewater.postgres.install;
 
+import io.tidewater.base.UserError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -77,7 +78,7 @@ public final class Exclusions {
     public static void recall(
             SourceConnection link, ClusterConfig config, MirrorCatalog.Stored catalog, boolean sameDatabase) {
         Map<String, String> record = catalog.database().topic(RECORD).values();
-        ObjectNode memory = Json.MAPPER.createObjectNode();
+        ObjectNode memory = parse(catalog);
         if (!record.containsKey("choices") && !catalog.equals(MirrorCatalog.Stored.EMPTY)) {
             memory.putArray("choices").addPOJO(ChoiceHistory.UNKNOWN);
         }
@@ -91,9 +92,36 @@ public final class Exclusions {
                             link.test("SELECT jsonb_exists(?::jsonb, ?)", record.getOrDefault(field, "{}"), item)
                                     || withholdsBy(link, field, item));
         }
-        record.forEach((key, json) -> memory.set(key, Json.parse(json.getBytes(UTF_8), JsonNode.class)));
         FormerRecord.complete(memory, catalog.tables(), config);
         recall(link, memory, sameDatabase);
+    }
+
+    /**
+     * Comes before the mirror's {@link #RECORD} is given to another database. There only names are left to go by.
+     *
+     * @throws UserError if no trigger has watched since that record was made, and the revision has not been raised
+     */
+    public static void refuseUnwatchedMove(SourceConnection link, ClusterConfig config, MirrorCatalog.Stored catalog) {
+        refuseUnwatchedMove(link, config, parse(catalog));
+    }
+
+    static void refuseUnwatchedMove(SourceConnection link, ClusterConfig config, JsonNode memory) {
+        Setting<Long> revision = Settings.SOURCE_REVISION;
+        long recorded = revision.parse(memory.path("choice").path(revision.name()).asText(revision.defaultText()));
+        boolean excluded = !memory.path("excluded_tables").isEmpty() || !memory.path("excluded_columns").isEmpty();
+        if (excluded
+                && config.get(revision) <= recorded
+                && link.test("SELECT @mirror@.settings() ->> 'allow_list' <> ? IS TRUE", memory.path("allow_list").asText())) {
+            throw new UserError(
+                    "The database was dumped or upgraded while Tidewater was not installed, so a migration may have given excluded values a mirrored name. If one has, exclude that name too. Then set %s to %d."
+                            .formatted(revision.name(), recorded + 1));
+        }
+    }
+
+    private static ObjectNode parse(MirrorCatalog.Stored catalog) {
+        ObjectNode memory = Json.MAPPER.createObjectNode();
+        catalog.database().topic(RECORD).values().forEach((key, json) -> memory.set(key, Json.parse(json.getBytes(UTF_8), JsonNode.class)));
+        return memory;
     }
 
     static void recall(SourceConnection link, JsonNode memory, boolean sameDatabase) {

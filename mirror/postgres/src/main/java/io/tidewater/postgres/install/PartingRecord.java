@@ -2,7 +2,7 @@ package io.tidewater.postgres.install;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.DurableFiles;
 import io.tidewater.base.Json;
@@ -19,7 +19,7 @@ import java.nio.file.StandardOpenOption;
  * withheld while capture was down or behind. It is a file, since uninstalling must work without the store.
  */
 public final class PartingRecord {
-    private record Content(String database, JsonNode record) {}
+    private record Content(String database, ObjectNode record) {}
 
     private final Path file;
 
@@ -40,9 +40,9 @@ public final class PartingRecord {
                         "SELECT @mirror@.settings() -> 'excluded_columns' = '{}' AND @mirror@.settings() -> 'excluded_tables' = '{}'")) {
             return;
         }
-        JsonNode record = link.one(
-                "SELECT (@mirror@.remember(false) - 'choice' - 'choices')::text",
-                row -> Json.parse(row.getString(1).getBytes(UTF_8), JsonNode.class));
+        ObjectNode record = link.one(
+                "SELECT (@mirror@.remember(false) - 'choices')::text",
+                row -> Json.parse(row.getString(1).getBytes(UTF_8), ObjectNode.class));
         try {
             Path draft = Files.writeString(
                     Files.createTempFile(file.getParent(), "withheld", ".draft"),
@@ -63,7 +63,12 @@ public final class PartingRecord {
         try {
             Content saved = Json.parse(Files.readAllBytes(file), Content.class);
             boolean sameDatabase = saved.database().equals(Installation.databaseIdentity(link));
-            Installation.install(link, config, () -> {}, () -> Exclusions.recall(link, saved.record(), sameDatabase));
+            Installation.install(link, config, () -> {}, () -> {
+                if (!sameDatabase) {
+                    Exclusions.refuseUnwatchedMove(link, config, saved.record());
+                }
+                Exclusions.recall(link, saved.record().deepCopy().without("choice"), sameDatabase);
+            });
             Files.delete(file);
         } catch (IOException e) {
             throw new UserError("Cannot take up %s, which says what was withheld: %s".formatted(file, e), e);

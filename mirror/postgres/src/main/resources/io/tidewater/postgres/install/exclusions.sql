@@ -62,7 +62,30 @@ END $$;
 -- Those of them whose DDL no trigger has seen, so that its USING may have read anything.
 CREATE OR REPLACE FUNCTION @mirror@.unwitnessed_columns (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN ARRAY(SELECT number FROM @mirror@.refilled_columns(root)
-  WHERE stamp = ANY ((@mirror@.note(root)).witnessed) IS NOT TRUE AND NOT @mirror@.is_own_stamp(stamp, (SELECT @mirror@.own_transactions())));
+  WHERE strpos(current_setting('@mirror@.unwitnessed', true), (root, number)::text) > 0
+    OR stamp = ANY ((@mirror@.note(root)).witnessed) IS NOT TRUE AND NOT @mirror@.is_own_stamp(stamp, (SELECT @mirror@.own_transactions())));
+END $$;
+
+-- Comes before each statement, whose own stamp would vouch for such a column. The transaction keeps them in mind, so
+-- that a table which it touches gets the note. A grant's stamp is noted only at the commit.
+CREATE OR REPLACE FUNCTION @mirror@.save_unwitnessed () RETURNS void LANGUAGE plpgsql
+SET
+  search_path = pg_catalog,
+  pg_temp
+SET
+  jit = off AS $$
+DECLARE saved text := coalesce(current_setting('@mirror@.unwitnessed', true), '');
+BEGIN
+  IF @mirror@.excludes_anything() IS NOT TRUE OR @mirror@.is_own_ddl() OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
+  PERFORM set_config('@mirror@.unwitnessed', saved || string_agg((root, number)::text, ''), true)
+  FROM (SELECT coalesce(pg_partition_root(key::oid)::oid, key::oid), min(key::oid) FROM jsonb_each(@mirror@.remembered())
+    WHERE pg_relation_filenode(key::oid)::text <> value ->> 'file' GROUP BY 1) refiled(root, part), @mirror@.refilled_columns(root)
+  WHERE CASE WHEN strpos(saved, (root, number)::text) > 0 OR stamp = ANY ((@mirror@.note(root)).witnessed) THEN false
+    WHEN @mirror@.is_own_stamp(stamp, @mirror@.own_transactions()) THEN NOT EXISTS (SELECT FROM @mirror@.at_commit WHERE root = ANY (relations))
+      -- Another event trigger's DDL may come between a statement and its note.
+      AND NOT EXISTS (SELECT FROM @mirror@.receipts WHERE writer = pg_current_xact_id() AND relation = part::bigint AND 0 = ANY (written))
+    ELSE true END
+  HAVING count(*) > 0;
 END $$;
 
 -- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of, and '' for
