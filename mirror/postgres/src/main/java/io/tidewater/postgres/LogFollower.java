@@ -434,6 +434,7 @@ final class LogFollower implements AutoCloseable {
                 slot.catchUps(),
                 slot.failedCatchUps(),
                 slot.standbyStretches(),
+                slot.turnsPassed(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
                 slot.queue().streamedMessages());
@@ -454,6 +455,7 @@ final class LogFollower implements AutoCloseable {
             long catchUps,
             long failedCatchUps,
             long standbyStretches,
+            long turnsPassed,
             long stalls,
             Duration streamSilence,
 

@@ -21,12 +21,12 @@ final class StallWatch implements AutoCloseable {
     private static final Duration TICK_PATIENCE = Duration.ofSeconds(2);
 
     interface Read {
-        byte @Nullable [] message() throws SQLException;
+        byte @Nullable [] message() throws SQLException, InterruptedException;
     }
 
     private final Environment environment;
     private final SourceConnection control;
-    private final SourceConnection replication;
+    private final LiveStream stream;
     private final long sender;
     private final Duration patience;
     private final Thread thread =
@@ -37,17 +37,16 @@ final class StallWatch implements AutoCloseable {
 
     private volatile Optional<String> stall = Optional.empty();
 
-    /** Before the replication connection starts to stream. */
-    StallWatch(SourceConnection control, SourceConnection replication, Duration patience) {
+    StallWatch(SourceConnection control, LiveStream stream, Duration patience) {
         this.environment = control.environment();
         this.control = control;
-        this.replication = replication;
-        this.sender = replication.number("SELECT pg_backend_pid()");
+        this.stream = stream;
+        this.sender = stream.sender();
         this.patience = patience;
         thread.start();
     }
 
-    byte @Nullable [] read(Read next) throws SQLException {
+    byte @Nullable [] read(Read next) throws SQLException, InterruptedException {
         reads.setOpaque(reads.getPlain() + 1);
         byte[] message = next.message();
         reads.setOpaque(reads.getPlain() + 1);
@@ -81,7 +80,7 @@ final class StallWatch implements AutoCloseable {
                     stall = senderState().filter(_ -> reads.getOpaque() == now);
                 }
             }
-            replication.close();
+            stream.close();
             control.update(
                     "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE active_pid = ?::int",
                     sender);
