@@ -252,11 +252,9 @@ public final class BenchCommand implements Callable<Integer> {
         if (tables < PortalOptions.FEWEST_TABLES) {
             throw new UserError("The portal needs at least %d tables.".formatted(PortalOptions.FEWEST_TABLES));
         }
-        if (cluster.shape.source == null) {
-            System.out.printf(
-                    "PostgreSQL %d will check the portal's answers.%n",
-                    PortalChecker.programs().version());
-        }
+        System.out.printf(
+                "PostgreSQL %d will check the portal's answers.%n",
+                PortalChecker.programs().version());
         return Optional.of(new PortalOptions(
                 Objects.requireNonNullElse(queries, 10_000),
                 analyses,

@@ -65,7 +65,12 @@ public final class Figures {
         double seconds = (to - from) / (double) Micros.SECOND;
         int offered = ledger.ticketAt(to) - ledger.ticketAt(from);
         int[] acknowledged = acknowledged(from, to);
-        long rows = IntStream.of(acknowledged)
+        // An overloaded source may still be at work on commits that were due before the phase.
+        int[] completed = IntStream.range(0, Math.min(ledger.size(), ledger.ticketAt(to)))
+                .filter(ticket -> ledger.acknowledgedAt(ticket) >= from && ledger.acknowledgedAt(ticket) < to)
+                .toArray();
+        int[] timed = acknowledged.length > 0 ? acknowledged : completed;
+        long rows = IntStream.of(completed)
                 .mapToLong(ticket -> facts.lines(ledger.commit(ticket).shipment()) + 2L)
                 .sum();
         List<Read> due = due(from, to);
@@ -78,10 +83,10 @@ public final class Figures {
         return new Phase(
                 name,
                 rounded(seconds),
-                Math.round(acknowledged.length / seconds),
+                Math.round(completed.length / seconds),
                 Math.round(rows / seconds),
                 offered == 0 ? 1 : acknowledged.length / (double) offered,
-                commitTimes(acknowledged),
+                commitTimes(timed),
                 longestGap(from, to) / 1000,
                 due.size(),
                 due.stream().filter(read -> read.position().isEmpty()).count(),
@@ -93,7 +98,7 @@ public final class Figures {
                 HistoryFigures.of(history.stream()
                         .filter(asked -> (asked.query() == HistoryQuery.H5 ? asked.ended() : asked.due()) >= from
                                 && asked.due() < to)),
-                staleness(acknowledged),
+                staleness(timed),
                 cores,
                 rounded(Timeline.growth(window, Gauges.OBJECTS_CREATED, Role.values()) / sampledSeconds),
                 Math.round(Timeline.growth(window, Gauges.STORE_REQUESTS, Role.values()) / sampledMillionRows),

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 /**
  * The figures of the commits and queries that were due in one stretch of a run.
  *
+ * @param commitsPerSecond those that were acknowledged in it, whenever they were due
  * @param writeOutageMs the longest time without an acknowledgement
  * @param stalenessMs from a commit's acknowledgement to the end of the first read that holds it
  */

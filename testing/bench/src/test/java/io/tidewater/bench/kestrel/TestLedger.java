@@ -11,4 +11,13 @@ public final class TestLedger {
         ledger.place(ticket, position);
         return ledger.due(ticket);
     }
+
+    /** A thousand commits a second have been due for a minute, and only now are the first so many acknowledged. */
+    public static Ledger overloaded(int acknowledged) {
+        var ledger = new Ledger(Micros.now() - 60 * Micros.SECOND, 1000, RowClock.WALL);
+        for (int position = 1; position <= acknowledged; position++) {
+            ledger.acknowledge(ledger.take(), position);
+        }
+        return ledger;
+    }
 }

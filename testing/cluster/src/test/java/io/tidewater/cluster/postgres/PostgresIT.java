@@ -116,6 +116,7 @@ class PostgresIT {
             JsonNode report = Json.MAPPER.readTree(out.lines().toList().getLast());
             assertThat(report.get("missed_gates")).isEmpty();
             assertThat(report.findValuesAsText("failed_queries")).containsOnly("0");
+            assertThat(report.required("answers_checked").asInt()).isPositive();
             assertThat(report.required("commit_errors")).isEmpty();
             assertThat(cluster.run("verify").succeeded().out())
                     .doesNotContain("DIFFERENT")
