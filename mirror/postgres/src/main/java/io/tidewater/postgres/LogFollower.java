@@ -434,7 +434,6 @@ final class LogFollower implements AutoCloseable {
                 slot.catchUps(),
                 slot.failedCatchUps(),
                 slot.standbyStretches(),
-                slot.turnsPassed(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
                 slot.queue().streamedMessages());
@@ -455,7 +454,6 @@ final class LogFollower implements AutoCloseable {
             long catchUps,
             long failedCatchUps,
             long standbyStretches,
-            long turnsPassed,
             long stalls,
             Duration streamSilence,
 

@@ -62,7 +62,6 @@ public final class PostgresCaptureNode implements Node {
         metrics.watch(Gauges.COMMITS, progress, LogFollower.Progress::commits);
         metrics.watch("catch_ups_total", progress, LogFollower.Progress::catchUps);
         metrics.watch("standby_stretches_total", progress, LogFollower.Progress::standbyStretches);
-        metrics.watch("sender_turns_total", progress, LogFollower.Progress::turnsPassed);
         metrics.watch("failed_catch_ups_total", progress, LogFollower.Progress::failedCatchUps);
         metrics.watch("stream_stalls_total", progress, LogFollower.Progress::stalls);
         metrics.watch("streamed_changes_total", progress, LogFollower.Progress::streamedMessages);

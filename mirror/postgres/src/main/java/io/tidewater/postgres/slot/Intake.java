@@ -20,7 +20,7 @@ public final class Intake {
     /** In place of the rows of a change that is too large even to be queued. */
     public static final char ROW_DROPPED = '!';
 
-    static final int HEAD_BYTES = 1 << 16;
+    private static final int HEAD_BYTES = 1 << 16;
 
     private final MessageQueue queue;
     private final long maxBytes;
@@ -70,8 +70,7 @@ public final class Intake {
         return type + 1 + (queue.isInBlock() ? Integer.BYTES : 0);
     }
 
-    /** All that a message of up to {@link #HEAD_BYTES} needs. */
-    byte[] inUtf8(byte[] message, int offset) throws SQLException {
+    private byte[] inUtf8(byte[] message, int offset) throws SQLException {
         if (encoding.isEmpty() || message.length <= offset) { // A keepalive has no part of the plugin's.
             return message;
         }

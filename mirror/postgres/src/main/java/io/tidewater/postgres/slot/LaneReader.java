@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * standby if there is one that keeps up.
  *
  * <p>Decoding a stretch begins at the slot's restart point, which a long transaction holds back. Stretches then grow,
- * to keep the log from being read over and over, and near its end they give way to {@link Turns}.
+ * to keep the log from being read over and over.
  */
 final class LaneReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LaneReader.class);
@@ -66,7 +66,6 @@ final class LaneReader implements AutoCloseable {
     private final Intake intake;
     private final MessageQueue queue;
     private final LongSupplier confirmed;
-    private final OldestWriter oldestWriter;
     private final LongAdder standbyStretches;
     private final SourceConnections links;
     private final LaneWatch watch = new LaneWatch();
@@ -89,7 +88,6 @@ final class LaneReader implements AutoCloseable {
             Intake intake,
             MessageQueue queue,
             LongSupplier confirmed,
-            OldestWriter oldestWriter,
             LongAdder standbyStretches) {
         this.environment = database.environment();
         this.windowNanos = environment.nanoTime();
@@ -98,7 +96,6 @@ final class LaneReader implements AutoCloseable {
         this.intake = intake;
         this.queue = queue;
         this.confirmed = confirmed;
-        this.oldestWriter = oldestWriter;
         this.standbyStretches = standbyStretches;
         this.links = new SourceConnections(database);
     }
@@ -232,9 +229,6 @@ final class LaneReader implements AutoCloseable {
             while (true) {
                 TemporarySlot lane = lanes.awaitIdle();
                 long endOnPrimary = SlotState.endOfLog(primary);
-                if (oldestWriter.holdsBack(primary, next) && !owed && busy && endOnPrimary - next <= 2 * usual) {
-                    return Ending.CALM;
-                }
                 if (endOnPrimary - next <= usual) {
                     environment.sleep(
                             Comparators.max(Duration.ZERO, PACE.minusNanos(environment.nanoTime() - cutNanos)));

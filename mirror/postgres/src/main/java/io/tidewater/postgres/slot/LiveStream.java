@@ -1,77 +1,43 @@
 package io.tidewater.postgres.slot;
 
-import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.pgsql.codec.Buffer;
 import io.tidewater.postgres.connection.CopyStream;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
-import io.tidewater.postgres.connection.Tasks;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** Reads the slot over the replication protocol, which brings each commit at once but sends each row by itself. */
-final class LiveStream implements AutoCloseable {
-    /** Ticks and keepalives never leave a live stream silent for this many seconds. */
-    static final ImmutableMap<String, String> DRIVER_OPTIONS = ImmutableMap.of("socketTimeout", "300");
-
+final class LiveStream {
     /** The plugin's message follows a type, two places in the log and a time. */
     private static final int PAYLOAD_OFFSET = 25;
 
     private static final Duration FEEDBACK_INTERVAL = Duration.ofMillis(500);
-    private static final String ENDED = "PostgreSQL ended the replication stream.";
-
-    /** Asked about twice a second whether the reading should end. */
-    interface Review {
-        boolean ends() throws InterruptedException;
-    }
 
     private final Environment environment;
-    private final SourceConnection replication;
-    private final long sender;
     private final CopyDual copy;
     private final CopyStream in;
     private final LongSupplier confirmed;
     private final Gathering gathering = new Gathering();
     private long feedbackNanos;
 
-    // Of the thread that reads ahead, until it has ended.
-    private final Queue<byte[]> ahead = new ArrayDeque<>();
-    private boolean isInMessage;
-
-    private @Nullable Future<?> readingAhead;
-    private volatile boolean hasReadAhead;
-    private volatile boolean hasTurn;
-
-    LiveStream(
-            SourceConnection replication,
-            String slot,
-            long from,
-            boolean binary,
-            boolean streaming,
-            LongSupplier confirmed)
+    LiveStream(SourceConnection replication, long from, boolean binary, boolean streaming, LongSupplier confirmed)
             throws SQLException {
         this.environment = replication.environment();
         this.feedbackNanos = environment.nanoTime();
         this.confirmed = confirmed;
-        this.replication = replication;
-        this.sender = replication.number("SELECT pg_backend_pid()");
         // Commits wait behind a block, and a block is what PostgreSQL gathers in this much memory.
         replication.run("""
                 SELECT set_config(name, least(setting::int, 8192)::text, false) FROM pg_settings
                 WHERE name = 'logical_decoding_work_mem'""");
-        this.copy = start(replication, slot, from, binary, streaming);
+        this.copy = start(replication, "@mirror@", from, binary, streaming);
         this.in = replication.inPieces(copy);
     }
 
@@ -83,12 +49,6 @@ final class LiveStream implements AutoCloseable {
      *     without hearing from it
      */
     static void skip(SourceConnection unused, String slot, long place) {
-        confirmUnread(unused, slot, place);
-        SlotState.advance(unused, slot, place);
-    }
-
-    /** The first half of a {@link #skip}, which reads no log. */
-    static void confirmUnread(SourceConnection unused, String slot, long place) {
         try {
             CopyDual copy = start(unused, slot, place, false, false);
             confirm(copy, place);
@@ -96,6 +56,7 @@ final class LiveStream implements AutoCloseable {
         } catch (SQLException e) {
             throw new DatabaseException(e);
         }
+        SlotState.advance(unused, slot, place);
     }
 
     private static CopyDual start(
@@ -108,74 +69,13 @@ final class LiveStream implements AutoCloseable {
                                 .formatted(slot, LogSequenceNumber.valueOf(from).asString(), binary, streaming)));
     }
 
-    /** The server's process. */
-    long sender() {
-        return sender;
-    }
-
-    /** Keeps messages in memory until {@link #readInto} is called. At the bound, or at a large one, the sender must wait. */
-    void readAhead(ExecutorService thread, long maxBytes) {
-        readingAhead = thread.submit(() -> {
-            for (long bytes = 0; !hasTurn; ) {
-                if (isInMessage || bytes >= maxBytes) {
-                    environment.sleep(Gathering.PAUSE);
-                } else {
-                    bytes += keepNext();
-                }
-                if (isDue(feedbackNanos)) {
-                    sendFeedback();
-                }
-            }
-            return null;
-        });
-    }
-
-    private int keepNext() throws SQLException {
-        if (!in.next()) {
-            throw new SQLException(ENDED);
-        }
-        int length = in.remaining();
-        isInMessage = length > Intake.HEAD_BYTES;
-        if (!isInMessage) {
-            byte[] message = in.read(new byte[length], 0);
-            if (message[0] == 'k') {
-                return 0;
-            }
-            ahead.add(message);
-            gatherAfter(message);
-        }
-        hasReadAhead = true;
-        return length;
-    }
-
-    /** Whether the sender has got to the place where it was to start. */
-    boolean hasReadAhead() {
-        return hasReadAhead;
-    }
-
-    private byte @Nullable [] next(Intake intake, CopyStream.Progress skipping)
-            throws SQLException, InterruptedException {
-        if (readingAhead != null) {
-            hasTurn = true;
-            Tasks.await(readingAhead);
-            readingAhead = null;
-        }
-        if (!ahead.isEmpty()) {
-            return intake.inUtf8(ahead.remove(), PAYLOAD_OFFSET);
-        }
-        boolean hasNext = isInMessage || in.next();
-        isInMessage = false;
-        return hasNext ? intake.read(in, PAYLOAD_OFFSET, skipping) : null;
-    }
-
-    private void gatherAfter(byte[] message) {
-        if (gathering.pausesAfter(Buffer.longAt(message, PAYLOAD_OFFSET - Long.BYTES), environment.nanoTime() / 1000)) {
-            environment.sleep(Gathering.PAUSE);
-        }
-    }
-
-    /** Returns once {@code isOver}, which is asked after each message, or once the review ends it. */
-    void readInto(MessageQueue queue, Intake intake, StallWatch watch, BooleanSupplier isOver, Review review)
+    /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
+    void readInto(
+            MessageQueue queue,
+            Intake intake,
+            StallWatch watch,
+            BooleanSupplier isOver,
+            BooleanSupplier hasFallenBehind)
             throws SQLException, InterruptedException {
         MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
         long askedNanos = environment.nanoTime();
@@ -185,12 +85,15 @@ final class LiveStream implements AutoCloseable {
                 sendFeedback();
             }
         };
-        StallWatch.Read next = () -> next(intake, skipping);
+        StallWatch.Read next = () -> in.next() ? intake.read(in, PAYLOAD_OFFSET, skipping) : null;
         for (byte[] message = watch.read(next); message != null; message = watch.read(next)) {
             boolean keepalive = message[0] == 'k';
             if (!keepalive) {
                 queue.add(message, PAYLOAD_OFFSET, stalled);
-                gatherAfter(message);
+                if (gathering.pausesAfter(
+                        Buffer.longAt(message, PAYLOAD_OFFSET - Long.BYTES), environment.nanoTime() / 1000)) {
+                    environment.sleep(Gathering.PAUSE);
+                }
             }
             if (isOver.getAsBoolean()) {
                 return;
@@ -200,12 +103,12 @@ final class LiveStream implements AutoCloseable {
             }
             if (!keepalive && isDue(askedNanos)) {
                 askedNanos = environment.nanoTime();
-                if (review.ends()) {
+                if (hasFallenBehind.getAsBoolean()) {
                     return;
                 }
             }
         }
-        throw new UserError(ENDED);
+        throw new UserError("PostgreSQL ended the replication stream.");
     }
 
     private boolean isDue(long lastNanos) {
@@ -226,11 +129,5 @@ final class LiveStream implements AutoCloseable {
                 .putLong(place);
         copy.writeToCopy(status.array(), 0, status.capacity());
         copy.flushCopy();
-    }
-
-    /** Any thread may call it. */
-    @Override
-    public void close() {
-        replication.close();
     }
 }

@@ -186,11 +186,6 @@ public final class MessageQueue {
         return failure != null || room.hasQueuedThreads();
     }
 
-    /** Whether capture would take messages faster than they come. */
-    boolean hasRoom() {
-        return room.availablePermits() > CAPACITY_BYTES / 2;
-    }
-
     private void endStream(int id) {
         streamedLead = Math.max(0, streamedLead - openStreams.getOrDefault(id, 0L));
         openStreams.remove(id);

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.slot;
 
+import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
@@ -9,23 +10,25 @@ import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
-import io.tidewater.postgres.rows.RowLimit;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Receives the slot's messages on a thread of its own: from a {@link LiveStream}, or while far behind from a {@link
- * LaneReader}. Beside a long transaction, streams take {@link Turns}. Commits come in order. The live stream also brings large transactions in blocks while they are open.
+ * LaneReader}. Commits come in order. The live stream also brings large transactions in blocks while they are open.
  */
 public final class SlotReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SlotReader.class);
+
+    /** Ticks and keepalives never leave a live stream silent for this many seconds. */
+    private static final ImmutableMap<String, String> STREAM_OPTIONS = ImmutableMap.of("socketTimeout", "300");
 
     private static final Duration STALL_PATIENCE = Duration.ofSeconds(4);
 
@@ -71,13 +74,11 @@ public final class SlotReader implements AutoCloseable {
     private final LongAdder standbyStretches = new LongAdder();
     private final Thread receiver =
             Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
-    private final LongAdder turnsPassed = new LongAdder();
-    private final OldestWriter oldestWriter;
     private final long maxLanes;
     private long failuresInARow;
     private long noCatchUpBeforeNanos;
     private volatile long streamAfter;
-    private volatile Runnable abortReading = () -> {};
+    private volatile @Nullable LaneReader catchingUp;
     private final LongAdder stalls = new LongAdder();
     private long undecodedAt = -1;
     private int failedDecodings;
@@ -94,7 +95,6 @@ public final class SlotReader implements AutoCloseable {
         this.binary = binary;
         this.catchUpBytes = config.get(Settings.SOURCE_CATCH_UP_BACKLOG).orElse(128 << 20);
         this.maxLanes = config.get(Settings.SOURCE_CATCH_UP_WORKERS);
-        this.oldestWriter = new OldestWriter(catchUpBytes);
         this.queue = new MessageQueue(from);
     }
 
@@ -127,10 +127,6 @@ public final class SlotReader implements AutoCloseable {
 
     public long standbyStretches() {
         return standbyStretches.sum();
-    }
-
-    public long turnsPassed() {
-        return turnsPassed.sum();
     }
 
     public long failedCatchUps() {
@@ -167,63 +163,25 @@ public final class SlotReader implements AutoCloseable {
         // Once it has confirmed anything, such a stream would acknowledge the application's commits, or hold them up.
         boolean mute = passesForStandby(control);
         long confirmedBefore = SlotState.find(control).map(SlotState::confirmed).orElse(0L);
-        BooleanSupplier isOutdated = () -> isFarBehind(control)
-                || mute != passesForStandby(control)
-                || (mute && isWorthAdvancing(confirmedBefore));
-        try (SourceConnection replication = links.connectForReplication(LiveStream.DRIVER_OPTIONS);
-                Turns turns = turns(control, Lanes.historyOf(replication))) {
-            var stream = new LiveStream(
-                    replication, "@mirror@", queue.lastCommit(), binary, streaming, mute ? () -> 0 : confirmed::get);
+        try (SourceConnection replication = links.connectForReplication(STREAM_OPTIONS);
+                var watch = new StallWatch(control, replication, stallPatience())) {
+            var stream =
+                    new LiveStream(replication, queue.lastCommit(), binary, streaming, mute ? () -> 0 : confirmed::get);
             requireNoGap(control);
-            LiveStream.Review review = () -> (!mute && !tend(turns, control)) || isOutdated.getAsBoolean();
-            try (var watch = new StallWatch(control, stream, stallPatience())) {
-                try {
-                    stream.readInto(queue, intake, watch, () -> turns.isDue() || (!streaming && mayStream()), review);
-                } catch (SQLException e) {
-                    watch.stall()
-                            .ifPresentOrElse(
-                                    this::noteStall, () -> noteFailure(new DatabaseException(e), streaming, control));
-                    return;
-                }
+            try {
+                stream.readInto(
+                        queue,
+                        intake,
+                        watch,
+                        () -> !streaming && mayStream(),
+                        () -> isFarBehind(control)
+                                || mute != passesForStandby(control)
+                                || (mute && isWorthAdvancing(confirmedBefore)));
+            } catch (SQLException e) {
+                watch.stall()
+                        .ifPresentOrElse(
+                                this::noteStall, () -> noteFailure(new DatabaseException(e), streaming, control));
             }
-            stream.close();
-            queue.loseStreams();
-            readInTurns(turns, control, intake, review);
-        }
-    }
-
-    private Turns turns(SourceConnection control, String history) {
-        var options = new Turns.Options((int) maxLanes, binary, catchUpBytes, RowLimit.messageBytes(config), history);
-        return new Turns(database, options, control, oldestWriter, queue, confirmed::get);
-    }
-
-    /** After any failure the mirror's own slot takes over, and its stream finds out whether that lasts. */
-    private void readInTurns(Turns turns, SourceConnection control, Intake intake, LiveStream.Review review)
-            throws InterruptedException {
-        while (turns.isDue()) {
-            turnsPassed.increment();
-            try (LiveStream stream = turns.pass();
-                    var watch = new StallWatch(control, stream, STALL_PATIENCE)) {
-                abortReading = stream::close;
-                stream.readInto(queue, intake, watch, turns::isDue, review);
-            } catch (DatabaseException | SQLException e) {
-                noteFailedCatchUp(e);
-                return;
-            }
-        }
-    }
-
-    /** Returns whether the stream that has the turn should go on. */
-    private boolean tend(Turns turns, SourceConnection control) throws InterruptedException {
-        long backlog = SlotState.endOfLog(control) - queue.lastCommit();
-        try {
-            turns.tend(backlog > catchUpBytes / 4 + STREAMED_WORTH * queue.streamedLead()
-                    && queue.hasRoom()
-                    && mayCatchUp());
-            return !turns.areOver();
-        } catch (DatabaseException | SQLException e) {
-            noteFailedCatchUp(e);
-            return !turns.hasPassed();
         }
     }
 
@@ -306,24 +264,12 @@ public final class SlotReader implements AutoCloseable {
         // A large transaction wrote most of its log before the last commit, so only its messages show its size.
         long unread = Math.max(backlog, queue.openMessages() * LOG_BYTES_PER_MESSAGE);
         return unread > catchUpBytes + STREAMED_WORTH * queue.streamedLead()
-                && mayCatchUp()
+                && environment.nanoTime() - noCatchUpBeforeNanos >= 0
                 && lanes(control) > 0
                 && (unread > backlog
                         || SlotState.find(control)
-                                .filter(slot ->
-                                        isWorthRereading(control, backlog, queue.lastCommit() - slot.restartPoint()))
+                                .filter(slot -> 4 * backlog > queue.lastCommit() - slot.restartPoint())
                                 .isPresent());
-    }
-
-    /** Beside a long transaction, all but a deep backlog is left to {@link Turns}. */
-    private boolean isWorthRereading(SourceConnection control, long backlog, long reread) {
-        return oldestWriter.holdsBack(control, queue.lastCommit())
-                ? backlog > Math.max(reread, 4 * catchUpBytes)
-                : 4 * backlog > reread;
-    }
-
-    private boolean mayCatchUp() {
-        return environment.nanoTime() - noCatchUpBeforeNanos >= 0;
     }
 
     /** Two slots are for the stretch finder, and one stays free for {@code verify}. */
@@ -335,30 +281,25 @@ public final class SlotReader implements AutoCloseable {
         catchUps.increment();
         SlotState.findUnused(control);
         var options = new LaneReader.Options(Math.max(1, lanes(control)), binary, catchUpBytes);
-        try (var backlog =
-                new LaneReader(database, options, intake, queue, confirmed::get, oldestWriter, standbyStretches)) {
-            abortReading = backlog::abort;
+        try (var backlog = new LaneReader(database, options, intake, queue, confirmed::get, standbyStretches)) {
+            catchingUp = backlog;
             backlog.read();
             failuresInARow = 0;
         } catch (DatabaseException | SQLException e) {
-            noteFailedCatchUp(e);
+            failedCatchUps.increment();
+            Duration pause = CATCH_UP_RETRY.pauseAfter(++failuresInARow);
+            LOG.warn(
+                    "Reading the backlog in bulk failed, so it is streamed for {} s. {}",
+                    pause.toSeconds(),
+                    e.getMessage());
+            noCatchUpBeforeNanos = environment.nanoTime() + pause.toNanos();
         }
-    }
-
-    private void noteFailedCatchUp(Exception e) {
-        failedCatchUps.increment();
-        Duration pause = CATCH_UP_RETRY.pauseAfter(++failuresInARow);
-        LOG.warn(
-                "Reading the backlog in bulk failed, so it is streamed for {} s. {}",
-                pause.toSeconds(),
-                e.getMessage());
-        noCatchUpBeforeNanos = environment.nanoTime() + pause.toNanos();
     }
 
     @Override
     public void close() {
         receiver.interrupt();
-        abortReading.run();
+        Optional.ofNullable(catchingUp).ifPresent(LaneReader::abort);
         links.close();
     }
 }

@@ -21,12 +21,12 @@ final class StallWatch implements AutoCloseable {
     private static final Duration TICK_PATIENCE = Duration.ofSeconds(2);
 
     interface Read {
-        byte @Nullable [] message() throws SQLException, InterruptedException;
+        byte @Nullable [] message() throws SQLException;
     }
 
     private final Environment environment;
     private final SourceConnection control;
-    private final LiveStream stream;
+    private final SourceConnection replication;
     private final long sender;
     private final Duration patience;
     private final Thread thread =
@@ -37,16 +37,17 @@ final class StallWatch implements AutoCloseable {
 
     private volatile Optional<String> stall = Optional.empty();
 
-    StallWatch(SourceConnection control, LiveStream stream, Duration patience) {
+    /** Before the replication connection starts to stream. */
+    StallWatch(SourceConnection control, SourceConnection replication, Duration patience) {
         this.environment = control.environment();
         this.control = control;
-        this.stream = stream;
-        this.sender = stream.sender();
+        this.replication = replication;
+        this.sender = replication.number("SELECT pg_backend_pid()");
         this.patience = patience;
         thread.start();
     }
 
-    byte @Nullable [] read(Read next) throws SQLException, InterruptedException {
+    byte @Nullable [] read(Read next) throws SQLException {
         reads.setOpaque(reads.getPlain() + 1);
         byte[] message = next.message();
         reads.setOpaque(reads.getPlain() + 1);
@@ -80,7 +81,7 @@ final class StallWatch implements AutoCloseable {
                     stall = senderState().filter(_ -> reads.getOpaque() == now);
                 }
             }
-            stream.close();
+            replication.close();
             control.update(
                     "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE active_pid = ?::int",
                     sender);

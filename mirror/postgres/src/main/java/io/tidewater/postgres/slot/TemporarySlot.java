@@ -27,15 +27,11 @@ record TemporarySlot(SourceConnection link, String name) {
         return position("confirmed_flush_lsn");
     }
 
-    long restartPoint() {
-        return position("restart_lsn");
-    }
-
     /** Takes the other's place in the log, and returns the point from which it will decode. */
     long moveTo(TemporarySlot other) {
         drop();
         copy(other.name);
-        return restartPoint();
+        return position("restart_lsn");
     }
 
     /** Gives way to a slot at a later place, on a replication connection that has not been used. This one's is closed. */
