@@ -223,7 +223,8 @@ class GuardTest extends OnEachVersion {
                 CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$
                   BEGIN IF current_query() ~ '^SELECT [^ ]*grant_headroom' THEN RAISE insufficient_privilege; END IF; END $$;
                 SELECT %s.withdraw_headroom();
-                CREATE EVENT TRIGGER forbid ON ddl_command_start EXECUTE FUNCTION forbid()""".formatted(mirror));
+                CREATE EVENT TRIGGER forbid ON ddl_command_start EXECUTE FUNCTION forbid();
+                ALTER EVENT TRIGGER forbid ENABLE ALWAYS""".formatted(mirror));
 
         rig.sql("SELECT %s.grant_headroom()".formatted(mirror), "INSERT INTO t VALUES (1)");
 
