@@ -1,11 +1,8 @@
 package io.tidewater.postgres;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import io.tidewater.postgres.install.PartingRecord;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.io.Resources;
@@ -13,14 +10,17 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.PartingRecord;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -194,8 +194,8 @@ class AllowListTest extends OnEachVersion {
     void laterDdlDoesNotVouchForAnUnseenChangeOfType() throws IOException {
         expectUnseenDdl();
         List<String> tables = List.of("altered", "granted", "together", "sound");
-        tables.forEach(table -> rig.sql(
-                "CREATE TABLE %s AS SELECT 1 AS id, 'a@x' AS email, 'hidden' AS password".formatted(table)));
+        tables.forEach(table ->
+                rig.sql("CREATE TABLE %s AS SELECT 1 AS id, 'a@x' AS email, 'hidden' AS password".formatted(table)));
         rig.set("source.exclude_columns", "password");
         rig.start();
         rig.settled();
@@ -207,7 +207,8 @@ class AllowListTest extends OnEachVersion {
                 "ALTER TABLE altered ALTER email SET NOT NULL",
                 fill.formatted("granted"),
                 "GRANT SELECT (email) ON granted TO PUBLIC",
-                fill.formatted("together") + "SET LOCAL event_triggers = on; ALTER TABLE together SET (fillfactor = 90)",
+                fill.formatted("together")
+                        + "SET LOCAL event_triggers = on; ALTER TABLE together SET (fillfactor = 90)",
                 "VACUUM FULL sound",
                 "GRANT SELECT (email) ON sound TO PUBLIC; GRANT SELECT (id) ON sound TO PUBLIC",
                 "ALTER TABLE sound ALTER email TYPE varchar(9); ALTER TABLE sound ALTER email SET NOT NULL");
@@ -311,7 +312,8 @@ class AllowListTest extends OnEachVersion {
             parting.save(link);
         }
         uninstallMirror();
-        rig.sql("ALTER TABLE users DROP email; ALTER TABLE users RENAME password TO email; ALTER TABLE users ADD password text");
+        rig.sql(
+                "ALTER TABLE users DROP email; ALTER TABLE users RENAME password TO email; ALTER TABLE users ADD password text");
         rig.reloadFromDump();
         String refusal = "set source.revision to 2";
 
@@ -321,7 +323,8 @@ class AllowListTest extends OnEachVersion {
             rig.startCapture();
             rig.awaitProblem(refusal);
             rig.stopCapture();
-            assertThat(MirrorRig.rows(rig.published(), MirrorRig.table(rig.published(), "users"))).isEqualTo(USER);
+            assertThat(MirrorRig.rows(rig.published(), MirrorRig.table(rig.published(), "users")))
+                    .isEqualTo(USER);
 
             rig.set("source.exclude_columns", "users.password,users.email");
             rig.set("source.revision", "2");

@@ -1,10 +1,10 @@
 package io.tidewater.postgres;
 
-import io.tidewater.table.schema.SourceRoutine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.sql.Connection;
@@ -122,7 +122,9 @@ class FunctionDescriptionTest extends OnEachVersion {
         rig.startCapture();
         rig.caughtUp();
 
-        assertThat(SourceFunction.all(rig.at(end).database())).extracting(SourceFunction::name).contains("abs");
+        assertThat(SourceFunction.all(rig.at(end).database()))
+                .extracting(SourceFunction::name)
+                .contains("abs");
         assertThat(text(rig.at(end), "other")).contains("RETURN 1");
     }
 

@@ -1,18 +1,18 @@
 package io.tidewater.postgres;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidewater.postgres.install.Exclusions;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An extension protects a table from DDL, or a managed service lacks a function. */
 @Slow
@@ -44,7 +44,11 @@ class OddSourceTest extends OnEachVersion {
             String file = rig.query("SELECT pg_relation_filenode('users')").getFirst();
             Eventually.until(
                     "the record has the new file",
-                    () -> rig.settled().database().topic(Exclusions.RECORD).toString().contains(file));
+                    () -> rig.settled()
+                            .database()
+                            .topic(Exclusions.RECORD)
+                            .toString()
+                            .contains(file));
             rig.stopCapture();
             rig.sql("INSERT INTO users VALUES (2, 'hidden')");
             rig.startCapture();

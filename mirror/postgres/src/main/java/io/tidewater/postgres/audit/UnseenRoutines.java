@@ -1,10 +1,10 @@
 package io.tidewater.postgres.audit;
 
-import com.google.common.collect.Streams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.copy.Copier;
@@ -36,7 +36,8 @@ final class UnseenRoutines {
                             .flatMap(it -> Streams.zip(
                                     it.arguments().stream().map(SourceFunction.Argument::type),
                                     types.stream(),
-                                    (then, now) -> then.relation() != 0 || then.name().equals(now)))
+                                    (then, now) ->
+                                            then.relation() != 0 || then.name().equals(now)))
                             .allMatch(Boolean::booleanValue);
         }
     }
@@ -93,7 +94,11 @@ final class UnseenRoutines {
                                 SELECT id::bigint, stamp, schema, proname, types FROM @mirror@.own_functions() JOIN pg_proc p ON p.oid = id,
                                   LATERAL (SELECT ARRAY(SELECT format_type(unnest(coalesce(proallargtypes, proargtypes::oid[])), NULL))) t(types)
                                 WHERE @mirror@.is_convertible(concat(schema, proname, types))""",
-                                row -> new Outline(row.getLong(1), row.getLong(2), row.getString(3), row.getString(4),
+                                row -> new Outline(
+                                        row.getLong(1),
+                                        row.getLong(2),
+                                        row.getString(3),
+                                        row.getString(4),
                                         List.of((String[]) row.getArray(5).getArray()))),
                 Outline::oid);
         // After the outlines, so that it has the notices of all DDL that they show.

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.install;
 
-import io.tidewater.base.UserError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
@@ -107,11 +107,15 @@ public final class Exclusions {
 
     static void refuseUnwatchedMove(SourceConnection link, ClusterConfig config, JsonNode memory) {
         Setting<Long> revision = Settings.SOURCE_REVISION;
-        long recorded = revision.parse(memory.path("choice").path(revision.name()).asText(revision.defaultText()));
-        boolean excluded = !memory.path("excluded_tables").isEmpty() || !memory.path("excluded_columns").isEmpty();
+        long recorded =
+                revision.parse(memory.path("choice").path(revision.name()).asText(revision.defaultText()));
+        boolean excluded = !memory.path("excluded_tables").isEmpty()
+                || !memory.path("excluded_columns").isEmpty();
         if (excluded
                 && config.get(revision) <= recorded
-                && link.test("SELECT @mirror@.settings() ->> 'allow_list' <> ? IS TRUE", memory.path("allow_list").asText())) {
+                && link.test(
+                        "SELECT @mirror@.settings() ->> 'allow_list' <> ? IS TRUE",
+                        memory.path("allow_list").asText())) {
             throw new UserError(
                     "The database was dumped or upgraded while Tidewater was not installed, so a migration may have given excluded values a mirrored name. If one has, exclude that name too. Then set %s to %d."
                             .formatted(revision.name(), recorded + 1));
@@ -120,7 +124,10 @@ public final class Exclusions {
 
     private static ObjectNode parse(MirrorCatalog.Stored catalog) {
         ObjectNode memory = Json.MAPPER.createObjectNode();
-        catalog.database().topic(RECORD).values().forEach((key, json) -> memory.set(key, Json.parse(json.getBytes(UTF_8), JsonNode.class)));
+        catalog.database()
+                .topic(RECORD)
+                .values()
+                .forEach((key, json) -> memory.set(key, Json.parse(json.getBytes(UTF_8), JsonNode.class)));
         return memory;
     }
 
