@@ -29,6 +29,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.slice.Tenants;
+import io.tidewater.scan.split.Part;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
@@ -62,6 +63,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -155,6 +157,33 @@ class TenantsBeyondMemoryTest {
             node.step();
         }
         assertThat(caches(node).chunkStore().bytes()).isZero();
+    }
+
+    @Test
+    void aCompactedSegmentThatIsGoneCostsOnlyTheSlicesThatNeedIt() {
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        LongFunction<Integer> orders = tenant ->
+                Scans.rows(scans(node, rowsOf(ORDERS, tenant, 0)).getFirst()).size();
+        assertThat(LongStream.of(SMALL, SMALL + 1).mapToObj(orders)).containsExactly(200, 200);
+        book.written.begin();
+        book.put(ORDERS, new Row(FIRST_ORDERS, SMALL, 0));
+        book.written.publish(0);
+        node.step();
+        book.apply();
+        book.environment.sleep(Duration.ofSeconds(2));
+        node.step();
+        for (Part part : caches(node).slices().partsInUse(ORDERS)) {
+            book.written.store.delete(part.file().object());
+        }
+        caches(node).of(ORDERS).release();
+
+        assertThat(LongStream.of(SMALL, SMALL + 1).mapToObj(orders)).containsExactly(201, 200);
+        assertThat(caches(node).slices().loads()).isEqualTo(2);
+        assertThat(node.latest(Database.LIVE)
+                        .orElseThrow()
+                        .tenants(ORDERS, OWNER)
+                        .held())
+                .containsExactly(new Value.OfLong(SMALL + 1));
     }
 
     @Test

@@ -55,6 +55,14 @@ public final class CachedBytes implements FileBytes {
         this(storage, file, (cache, _) -> cache.newSlot(recent));
     }
 
+    /** The disk cache shelters its bytes for as long as it is recent. */
+    public static CachedBytes sheltered(Storage storage, DataFile file, BooleanSupplier recent) {
+        return new CachedBytes(
+                storage,
+                file,
+                (cache, _) -> cache.equals(storage.disk()) ? cache.newShelteredSlot(recent) : cache.newSlot(recent));
+    }
+
     /** The disk cache shelters its bytes from an offset on. */
     public static CachedBytes shelteredFrom(int offset, Storage storage, DataFile file) {
         return new CachedBytes(

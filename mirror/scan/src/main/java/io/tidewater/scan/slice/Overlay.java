@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link Changes} of one table's last batches. Each batch is added once, by whoever needs it first. Where it cannot go on,
@@ -25,6 +27,8 @@ final class Overlay {
     /** All tables' overlays together take at most this share of the memory cache, which lends it to them. */
     static final int CACHE_SHARE = 3;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Overlay.class);
+    private static final String NO_ROOM = "its latest changes do not fit query.memory_cache";
     private static final int BYTES_PER_GROUP = 1024;
     private static final int GROUPS_AHEAD = 64;
 
@@ -114,7 +118,7 @@ final class Overlay {
             return known;
         }
         if (tables.plainlyPendingAfter(table.id()) > known.through()) {
-            return keep(restarted(tables, columnsOf(known)));
+            return keep(restartedBecause("it was truncated, or this node fell behind", tables, columnsOf(known)));
         }
         TableParts parts = tables.parts(table.id());
         TableView view = caches.view(parts.table());
@@ -127,7 +131,7 @@ final class Overlay {
         // All reading comes first, since an index must not be left with groups that its changes lack.
         List<List<int[]>> hashes = hashesOf(added, columnsOf(known), view);
         if (hashes == null) {
-            return keep(restarted(tables, columnsOf(known)));
+            return keep(restartedBecause(NO_ROOM, tables, columnsOf(known)));
         }
         return keep(new Changes(
                 table,
@@ -154,7 +158,7 @@ final class Overlay {
         List<GroupIndex> indexes = new ArrayList<>(known.indexes());
         indexes.add(GroupIndex.empty(column).plus(hashes == null ? List.of() : hashes.getFirst()));
         return hashes == null
-                ? restarted(tables, Lists.transform(indexes, GroupIndex::column))
+                ? restartedBecause(NO_ROOM, tables, Lists.transform(indexes, GroupIndex::column))
                 : new Changes(
                         table,
                         known.after(),
@@ -186,6 +190,13 @@ final class Overlay {
             }
         }
         return hashes;
+    }
+
+    private Changes restartedBecause(String reason, TablesAtBatch tables, List<Column> searched) {
+        if (!parts().isEmpty()) {
+            LOG.info("The slices of {} will be loaded again, because {}", table.name(), reason);
+        }
+        return restarted(tables, searched);
     }
 
     private Changes restarted(TablesAtBatch tables, List<Column> searched) {

@@ -251,7 +251,7 @@ public final class SliceScans {
     private void read(Way way) {
         Reference reference = way.reference;
         reference.table.noteInUse();
-
+        int readBefore = placesRead.size();
         try {
             if (way.join == null) {
                 readTenants(reference, requireNonNull(reference.search));
@@ -264,7 +264,7 @@ public final class SliceScans {
         } catch (MissingFileException | CorruptDataException _) {
             // The overlay may name a segment that this snapshot does not. If it is one of its own, the plain scan will
             // say so.
-            reference.table.overlay().clear();
+            placesRead.subList(readBefore, placesRead.size()).forEach(KeptSlice::drop);
         }
         reference.settled = true;
         ChunkScan scan = reference.scan;

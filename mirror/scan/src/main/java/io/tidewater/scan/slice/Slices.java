@@ -2,6 +2,7 @@ package io.tidewater.scan.slice;
 
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.ImmutableIntArray;
+import io.tidewater.base.Environment;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.Errands;
@@ -14,16 +15,23 @@ import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All slices of one loading of the logs, and their upkeep. */
 public final class Slices {
+    private static final Logger LOG = LoggerFactory.getLogger(Slices.class);
+
     /** How often {@link #keepUp} does its work. */
     private static final Duration ROUND = Duration.ofSeconds(5);
     /** How long overlays hold a change that has been compacted. By then its file has been applied and has its runs. */
@@ -33,6 +41,9 @@ public final class Slices {
 
     /** They mostly wait for the store. */
     private static final int MOST_LOADS_AHEAD = 16;
+
+    /** They end a round that is late, since the store keeps the overlays' segments only for so long. */
+    private static final int THREADS_WHEN_LATE = 8;
 
     private static final int SHARE_OF_FREE_HEAP = 3;
     private static final int SHARE_OF_FREE_DISK = 8;
@@ -162,15 +173,15 @@ public final class Slices {
             oldest = marks.removeFirst();
         }
         restoreReserves();
+        Queue<KeptSlice> left = new ConcurrentLinkedQueue<>();
         for (TableSlices table : tables.values()) {
             for (SearchedColumn column : table.searchedColumns()) {
                 column.noteRound();
                 column.present().trim(oldest.batch);
-                for (KeptSlice slice : column.slices()) {
-                    keepUp(slice, served.get(), oldest.batch);
-                }
+                left.addAll(column.slices());
             }
         }
+        keepUp(left, served, oldest.batch);
         caches.chunkStore().sweep();
         for (TableSlices table : List.copyOf(tables.values())) {
             int idleRounds = table.idleRounds();
@@ -200,6 +211,24 @@ public final class Slices {
                 .toList();
         diskRoom.restoreReserve(all);
         heapRoom.restoreReserve(all);
+    }
+
+    private void keepUp(Queue<KeptSlice> left, Supplier<? extends TablesAtBatch> served, long batch) {
+        Environment environment = caches.storage().environment();
+        long start = environment.nanoTime();
+        while (!left.isEmpty() && environment.nanoTime() - start < ROUND.toNanos()) {
+            keepUp(left.remove(), served.get(), batch);
+        }
+        environment.inParallel(Collections.nCopies(Math.min(left.size(), THREADS_WHEN_LATE), left), queue -> {
+            for (KeptSlice slice; (slice = queue.poll()) != null; ) {
+                keepUp(slice, served.get(), batch);
+            }
+            return queue;
+        });
+        Duration taken = Duration.ofNanos(environment.nanoTime() - start);
+        if (taken.compareTo(REACH) > 0) {
+            LOG.info("Bringing idle slices up to date took {} s", taken.toSeconds());
+        }
     }
 
     private void keepUp(KeptSlice slice, TablesAtBatch served, long batch) {

@@ -258,7 +258,11 @@ public final class TableCache {
         DataFile file = part.file();
         long recency = part.recency();
         BooleanSupplier recent = () -> isRecent(recency) && isInUse();
-        return new CachedFile(file, new CachedBytes(storage, file, recent), storage.memory(), recent);
+        // Every slice needs the pending changes, so scans of recent files must not push them out.
+        CachedBytes bytes = part instanceof Part.Pending
+                ? CachedBytes.sheltered(storage, file, recent)
+                : new CachedBytes(storage, file, recent);
+        return new CachedFile(file, bytes, storage.memory(), recent);
     }
 
     /**
