@@ -1,5 +1,9 @@
 package io.tidewater.maintained;
 
+import io.tidewater.testkit.Eventually;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +51,34 @@ class SpansTest {
                     .formatted(OF_ORDERS),
             "SELECT status, sum(amount) FROM orders o WHERE %s AND qty IN (1, ?::int) GROUP BY 1 ORDER BY 1"
                     .formatted(OF_ORDERS));
+
+    @Test
+    void aShapeThatComesToBeAskedOftenTakesItsRowsBack(@TempDir Path dir) throws SQLException {
+        var history = new ShopHistory(new Random(1), 1200);
+        var builds = new Policy.Builds(Long.MAX_VALUE, 1, 1, Duration.ZERO, Duration.ofSeconds(1), 200, 1, 3);
+        var skipped = new AtomicLong();
+        try (MirrorFollower mirror = history.follower();
+                var node = new ShapedNode(dir, mirror, new MemoryStore(), ShapedNode.eager(builds), new SkippingClock(skipped));
+                Connection kept = node.connect("live")) {
+            long now = 60 * history.minute();
+            List<Instant> window = List.of(Instant.ofEpochSecond(now - 3000), Instant.ofEpochSecond(now - 1000));
+            Predicate<Boolean> answersWithEdges = expected -> {
+                long hits = node.hits();
+                long scans = node.shapes.edgeScans.sum();
+                assertThat(outcome(kept, QUERIES.getFirst(), window)).noneMatch(row -> row.startsWith("ERROR"));
+                return node.hits() > hits && expected.equals(node.shapes.edgeScans.sum() > scans);
+            };
+            Eventually.until("rare runs read edges", () -> {
+                skipped.addAndGet(Duration.ofSeconds(1).toNanos());
+                return answersWithEdges.test(true);
+            });
+            Eventually.until("frequent ones do not", () -> {
+                history.advance();
+                return IntStream.range(0, 100).anyMatch(_ -> answersWithEdges.test(false));
+            });
+            assertThat(node.shapes.problems()).isEmpty();
+        }
+    }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("io.tidewater.maintained.MaintainedDifferentialTest#seeds")
