@@ -17,11 +17,15 @@ class FloatLimbsTest {
             long[][] columns = new long[FloatLimbs.COUNT][terms];
             BigDecimal exact = BigDecimal.ZERO;
             for (int row = 0; row < terms; row++) {
-                double term = Math.scalb(random.nextDouble(1, 2), random.nextInt(-38, terms % 90 - 37)) * (random.nextBoolean() ? 1 : -1);
-                assertThat(FloatLimbs.cut(Double.doubleToLongBits(term), columns, 0, row)).isTrue();
+                double term = Math.scalb(random.nextDouble(1, 2), random.nextInt(-38, terms % 90 - 37))
+                        * (random.nextBoolean() ? 1 : -1);
+                assertThat(FloatLimbs.cut(Double.doubleToLongBits(term), columns, 0, row))
+                        .isTrue();
                 exact = exact.add(new BigDecimal(term));
             }
-            long[] totals = Arrays.stream(columns).mapToLong(limbs -> Arrays.stream(limbs).sum()).toArray();
+            long[] totals = Arrays.stream(columns)
+                    .mapToLong(limbs -> Arrays.stream(limbs).sum())
+                    .toArray();
             assertThat(FloatLimbs.sum(totals, 0).toFloat(false)).isEqualTo(exact.doubleValue());
         }
     }
@@ -29,6 +33,7 @@ class FloatLimbsTest {
     @ParameterizedTest
     @ValueSource(doubles = {Double.NaN, Double.NEGATIVE_INFINITY, -0.0, 1e300, 0x1p53, 1e-20, Double.MIN_VALUE})
     void aValueThatLimbsCannotHoldIsRefused(double value) {
-        assertThat(FloatLimbs.cut(Double.doubleToLongBits(value), new long[FloatLimbs.COUNT][1], 0, 0)).isFalse();
+        assertThat(FloatLimbs.cut(Double.doubleToLongBits(value), new long[FloatLimbs.COUNT][1], 0, 0))
+                .isFalse();
     }
 }

@@ -1,14 +1,11 @@
 package io.tidewater.maintained;
 
-import io.tidewater.testkit.Eventually;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
 import static io.tidewater.maintained.ShapedNode.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.follow.MirrorFollower;
 import io.tidewater.follow.ShopHistory;
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
@@ -19,6 +16,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,7 +58,8 @@ class SpansTest {
         var builds = new Policy.Builds(Long.MAX_VALUE, 1, 1, Duration.ZERO, Duration.ofSeconds(1), 200, 1, 3);
         var skipped = new AtomicLong();
         try (MirrorFollower mirror = history.follower();
-                var node = new ShapedNode(dir, mirror, new MemoryStore(), ShapedNode.eager(builds), new SkippingClock(skipped));
+                var node = new ShapedNode(
+                        dir, mirror, new MemoryStore(), ShapedNode.eager(builds), new SkippingClock(skipped));
                 Connection kept = node.connect("live")) {
             long now = 60 * history.minute();
             List<Instant> window = List.of(Instant.ofEpochSecond(now - 3000), Instant.ofEpochSecond(now - 1000));
