@@ -27,6 +27,8 @@ Four more query nodes join only for the last part of the question.
 **3. Do the fixes for those collapses hold, and are the answers right at a tenth?** Both came from full links, disks and heaps of 19 GB, which small nodes on one machine did not reproduce, and no run had reached its checks.
 It takes the same cluster, with eight query nodes.
 
+**4. With scans bounded on the link and the cores, do tenants keep their p99 beside analysts, and if not, what do they wait for?** One machine has no link to fill, and no room for heaps of 19 GB. It takes the same cluster again.
+
 ## A tenth
 
 `kestrel:2B:7` is 1.96 billion rows in 31 GB. All machines were virtual Zen 5 with 24 GB of disk, and their hosts took up to 1.3 of a query node's 8 cores. Traffic goes through tunnels that use those cores, and a round trip takes 2 ms.
