@@ -1,5 +1,6 @@
 package io.tidewater.scan.column;
 
+import com.google.common.base.Suppliers;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Value;
@@ -8,6 +9,7 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.LongVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Integers as one bit for each in their span. Unlike a {@link LongSet}, it is made without sorting them. */
@@ -15,12 +17,14 @@ public final class RankBitmap implements ValueSet {
     private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int MAX_WORDS_PER_VALUE = 16;
     private static final int MAX_WORDS = 1 << 22;
+    private static final int BLOCK_BITS = 4096;
 
     private final long lowest;
     /** The last word is empty, and stands for all that lie outside. */
     private final long[] words;
 
     private final long highest;
+    private final Supplier<int[]> firstFromBlock = Suppliers.memoize(this::firstFromEachBlock);
     private int listed = -1;
 
     /** Empty, until it is {@linkplain #add added} to. That must end before it is read. */
@@ -88,11 +92,28 @@ public final class RankBitmap implements ValueSet {
     }
 
     Verdict covers(long min, long max) {
-        int end = offsetOf(max) + 1;
-        if (max < lowest || min > highest || Bits.nextSet(words, offsetOf(min), end) == end) {
+        if (max < lowest || min > highest || !hasAny(offsetOf(min), offsetOf(max) + 1)) {
             return Verdict.NONE;
         }
         return min == max ? Verdict.ALL : Verdict.SOME;
+    }
+
+    /** Each page of a table may ask, about a span that is nearly empty, so this must not take longer for a wide one. */
+    private boolean hasAny(int from, int to) {
+        int nextBlock = from / BLOCK_BITS + 1;
+        int near = Math.min(to, nextBlock * BLOCK_BITS);
+        return Bits.nextSet(words, from, near) < near
+                || (near < to && firstFromBlock.get()[nextBlock] < to);
+    }
+
+    private int[] firstFromEachBlock() {
+        int bits = words.length * Long.SIZE;
+        int[] first = new int[Math.ceilDiv(bits, BLOCK_BITS)];
+        for (int block = 0, found = -1; block < first.length; block++) {
+            found = found >= block * BLOCK_BITS ? found : Bits.nextSet(words, block * BLOCK_BITS, bits);
+            first[block] = found;
+        }
+        return first;
     }
 
     int countWithin(long min, long max) {

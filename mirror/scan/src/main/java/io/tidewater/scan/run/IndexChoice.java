@@ -49,6 +49,7 @@ final class IndexChoice {
     static final long RECENT_WINDOW = 64_000_000;
 
     private static final int MOST_LISTED = 64;
+    private static final int MOST_SCATTERED_KEYS = 4096;
     private static final Set<Kind> TIMES = Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
     private IndexChoice() {}
@@ -120,7 +121,7 @@ final class IndexChoice {
                             .isChild()
                     || lookup.gathering.sought().parents() != null
                     || reference.tenantColumnId().isPresent();
-            Optional<TableScan> scan = together || !isInRecentFiles(split, reference)
+            Optional<TableScan> scan = together || areFewOldKeys(lookup.condition, split, reference)
                     ? scanOf(lookup.gathering, split, reference, recent || !together ? ROWS_PER_ENTRY : 2)
                     : Optional.empty();
             if (scan.isPresent()) {
@@ -218,6 +219,11 @@ final class IndexChoice {
                         .conditions()
                         .anyMatch(term -> term instanceof Predicate.Within keys && parents.apply(keys) != null)
                 && !isInRecentFiles(split, reference);
+    }
+
+    /** Each key takes a page of its own. Finding those pages for too many would read all links, and fill the caches with them. */
+    private static boolean areFewOldKeys(Predicate.Within keys, Split split, TableReference reference) {
+        return keys.values().listed() <= MOST_SCATTERED_KEYS && !isInRecentFiles(split, reference);
     }
 
     private static boolean isInRecentFiles(Split split, TableReference reference) {
