@@ -247,7 +247,7 @@ We loaded ten rows of random bytes into `t(a bigint, v bytea, b bigint, primary 
 The apply node then exits, and `status` says that it is down. `live` kept up.
 
 `cd8cb9f` takes the floor on reads away again, so they are bounded as at `776d0bf`. The wider waves of files are enough: the same 10,000 seeds pass, and so did chaos seed 343, with 25 faults and 17,530 commits.
-Those two runs were made by the change's author, and the table's cases were not run again. Its last row is not fixed, and [the manual](../docs/operating.md#runbook) names it.
+Those two runs were made by the change's author, and the table's cases were not run again. Its last row is not fixed, and [the manual](../docs/guides/operating.md#runbook) names it.
 
 ## Changes to tests
 
@@ -285,7 +285,7 @@ Those [listed for 0.1.0](#its-claims) still stand, with their checks. These had 
 | A filter, join or limit gives the rows of the read's position. | `prefix` | There was one filter, though scans now apply filters in the engine's place. Reads now also ask for a list of keys, a range with a negation and a null test, a join with the ledger, and the first 12 keys. |
 | With one node of each role out, the cluster keeps working. | `serving` | Any stall passed if `status` explained it. Now neither commits nor `live` may stand still for 20 s in such a round. About one fault in twenty lasts long enough to show that. |
 | An Iceberg client gets the position that was applied when it connected. | `monotonic` | Iceberg reads were compared only with each other. |
-| A `WHERE` means what it means in PostgreSQL. | A script, not kept | 11,879 generated conditions on 15 types agreed with PostgreSQL 15, with NaN, `-0`, infinities, added and widened columns, pending rows and parameters. Another 118 got an error where it answered. The two common kinds are now in [the manual](../docs/querying.md#what-is-refused). |
+| A `WHERE` means what it means in PostgreSQL. | A script, not kept | 11,879 generated conditions on 15 types agreed with PostgreSQL 15, with NaN, `-0`, infinities, added and widened columns, pending rows and parameters. Another 118 got an error where it answered. The two common kinds are now in [the manual](../docs/reference/querying.md#what-is-refused). |
 
 ### Earlier runs
 
@@ -424,7 +424,7 @@ Their authors had changed these tests.
 | The simulated store's delay fell from 20 ms to 3 ms once faults ended. | It hid no wedge, but loosened far more than it needed to. See below. | 20 ms, except while target tables catch up on a host with neither threads nor a key cache. |
 | The simulation's last full read used a new query node. | A node that never read again after the faults would have passed. | The old nodes must answer in full too, unless their cache is the tiny one. |
 | Most seeds run 5 or 10 s of traffic, where all ran 25 s. | A seed checks 60 versions in place of 104. The faults are the same, and a quarter still run 25 s. | Kept. Seeds 0 to 7,999 also pass with 25 s each. |
-| The differential test expects `record` and `regtype` to be described as `text`. | Names and values must still be equal, and the type exactly `text`. [The manual](../docs/querying.md) says so. | Kept. |
+| The differential test expects `record` and `regtype` to be described as `text`. | Names and values must still be equal, and the type exactly `text`. [The manual](../docs/reference/querying.md) says so. | Kept. |
 | `bounded` lets the backlog pass the bound by 1.5 MB, where it allowed nothing. | That is one chunk and one wide row, the writes that can be under way. It also gained the demand that nothing begun at the bound commits. | Kept. |
 | `RecoveryTest` waits for a damaged file's bytes to go, and no longer for its name. | A rebuilt file may have the same name. The read must still fail first, and count all rows afterwards. | Kept. |
 | The same commit cut that class's model test from 10 rounds to 8. | The checks are the same, on a fifth less work. | Kept. |

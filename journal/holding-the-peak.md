@@ -105,5 +105,5 @@ The final code, alternately with the baseline on the slower kind, with `--start-
 
 None of the six passed the gates. The baseline's first run failed in `verify`, which outlasted the retention. In [three shorter pairs](pins.md#figures), commit p99 was 103 ms, 8.2 s and 68 ms at `5293832`, and 2.5 s, 62 ms and 60 ms at `776d0bf`.
 
-On the faster kind, `776d0bf` passed the full job twice. In short runs it held 50,000 commits/s, and at 60,000 the source was the limit, with the mirror's staleness unchanged. [Performance](../docs/performance.md) has those figures.
+On the faster kind, `776d0bf` passed the full job twice. In short runs it held 50,000 commits/s, and at 60,000 the source was the limit, with the mirror's staleness unchanged. [Performance](../docs/reference/performance.md) has those figures.
 One change followed them (`9903308` and `cd8cb9f`), which matters only where a lookup's files outgrow a task's memory.

@@ -1,7 +1,7 @@
 # Maintaining recurring queries
 
 A panel cost 11.6 ms of CPU because each run started from scratch, and [the result cache](result-cache.md) hit 6 times in 1,107: parameters and time bounds
-are drawn anew, and the position moves four times a second. [The manual](../docs/maintained-queries.md) says what was built. This page says why it has that form.
+are drawn anew, and the position moves four times a second. [The manual](../docs/reference/maintained-queries.md) says what was built. This page says why it has that form.
 
 ## Where changes come from
 

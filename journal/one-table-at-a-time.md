@@ -2,7 +2,7 @@
 
 Beside a real PostgreSQL, the stream's thread read rows of the mirror itself. Twenty updates a second of old `jsonb` rows made an unrelated table 55 s stale, the first update of a 10M-row table without a key 98 s, and the drop of a 10M-row partition 11 s. One table that refused `ALTER TABLE` restarted capture without end.
 
-A table's state lay in sets and flags of the catalog, the copier and the auditor, so there was no place for a table that is behind but needs no copy. The state came first, with the tests unchanged, and the hold after it. [The manual](../docs/capture.md) has the result.
+A table's state lay in sets and flags of the catalog, the copier and the auditor, so there was no place for a table that is behind but needs no copy. The state came first, with the tests unchanged, and the hold after it. [The manual](../docs/internals/capture.md) has the result.
 
 ## What to do about a slow scan
 

@@ -12,7 +12,7 @@ Every node was its own process. Each run was made once, on 8 cores that others u
 | The outside recorder `built-in` | 10 or 11 nodes. Every statement and answer, against a PostgreSQL that replays the commits up to the answer's position. It reads `live`, `applied`, feeds and Iceberg. |
 | The outside recorder `postgres` | Writes, partition upkeep and DDL during copies. Each read is compared with a ledger that triggers keep, and each feed is replayed. **With views**, it also reads through views that DDL replaces, renames an enum's label and rewrites columns. |
 | The outside recorders `migrations`, `shortcuts` and `giant` | Random DDL; maintained answers and key lookups against PostgreSQL; transactions of 5M rows. |
-| `tidewater chaos --isolate --dashboards` | Its own [16 checks](../docs/guarantees.md). |
+| `tidewater chaos --isolate --dashboards` | Its own [16 checks](../docs/reference/guarantees.md). |
 
 With the built-in source, `source.follower_capture_rate` was 30 or 50, so that followers captured, except in `giant`.
 

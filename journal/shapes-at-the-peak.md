@@ -1,6 +1,6 @@
 # Shapes at the peak, and over all history
 
-**Problem.** At 25,000 commits/s panel 5's shape cost more than it saved, and [at a tenth of the full size](full-size.md) H4's never answered a run. [The manual](../docs/maintained-queries.md) says what there is now.
+**Problem.** At 25,000 commits/s panel 5's shape cost more than it saved, and [at a tenth of the full size](full-size.md) H4's never answered a run. [The manual](../docs/reference/maintained-queries.md) says what there is now.
 
 ## Upkeep by column
 

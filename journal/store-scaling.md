@@ -1,6 +1,6 @@
 # Scaling the store
 
-On two-core virtual machines; the conditions are in [the store's page](../docs/store.md#figures). The two series ran on different machines, with
+On two-core virtual machines; the conditions are in [the store's page](../docs/internals/store.md#figures). The two series ran on different machines, with
 more clients in the second, so each shows a shape and their ratio shows nothing. In the second, a sixteenth client ran 10 s out of step up to 24 nodes, and is left out.
 
 | nodes | 3 | 6 | 12 | 24 | 100 (mostly one core) |

@@ -12,7 +12,7 @@ run again for it. [The checks](../promise-checks.md) have what an independent re
 | Leak | A revoked user could go on reading a cut-off query node with `tidewater.read_when_cut_off`. | `query.access_timeout` |
 | Position | A read with `read_when_cut_off` could be ahead of later reads on other nodes. The fix was checked on one machine, and the bug had shown on twelve. | [Agreement](../agreement.md) |
 | Wrong data | A transaction that was open while an enum label was renamed left the old label in the mirror. | [Labels](../postgres-installation.md#labels-and-rewritten-columns) |
-| Lost grants | A table that was copied again lost its grants by name. | `first_id` in [the format](../../docs/format.md) |
+| Lost grants | A table that was copied again lost its grants by name. | `first_id` in [the format](../../docs/internals/format.md) |
 | Wrong answer | `FROM ONLY` a partitioned table gave its partitions' rows. | |
 | Wrong answer | A join on an array and another key lost rows, also where a subquery read an outer array. | [Generated queries](../generated-queries.md) |
 | Wrong answer | `pg_typeof` or `enum_range` of an aggregate gave a row for each input row. | The same |

@@ -6,7 +6,7 @@
 
 **Cause.** Each prefix of such a copy is of another time. The version log may be ahead of the metalog, behind its floor, or name a checkpoint that is younger than the copy of `checkpoints/`. Capture looked only at the metalog's head, and wrote slots again that the tables had already taken in.
 
-**Fix.** With PostgreSQL, capture asks `LogFit` before its first entry. If the same misfit shows twice, 5 s apart, `StoreRepair` writes a [foundation](../../docs/format.md#foundations) and every table is copied again. Apply's `Refounder` follows with an empty state.
+**Fix.** With PostgreSQL, capture asks `LogFit` before its first entry. If the same misfit shows twice, 5 s apart, `StoreRepair` writes a [foundation](../../docs/internals/format.md#foundations) and every table is copied again. Apply's `Refounder` follows with an empty state.
 The second look keeps cleanup, or a committer that is about to replace a lost checkpoint, from causing that. New table ids lie past all that a grant names, since the users may be newer than the catalog.
 
 **Tests.** `MisfitLogsTest` and `StoreRepairTest`, which fail with apply's and capture's part switched off. On a cluster with MinIO, copies were made under checked traffic and DDL: in key order, quickly and slowly, in reverse order, and without checkpoints and catalogs.

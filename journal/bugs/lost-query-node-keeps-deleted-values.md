@@ -16,6 +16,6 @@
 | Let the node's next process end the pins of its name. | A new folder or boot looks the same as a twin of a paused node. `twoNodesOfOneNameDoNotEndEachOthersPins` has that case. |
 | Have readers look for a notice that their pin has ended. | It must be read after the slot, which is the second request that pins exist to save. |
 
-**What helps.** The operator can know that the process is dead. The manual's [table on erasure](../../docs/operating.md#when-deleted-data-leaves-the-bucket) names the exception, and says which keys to delete.
+**What helps.** The operator can know that the process is dead. The manual's [table on erasure](../../docs/guides/operating.md#when-deleted-data-leaves-the-bucket) names the exception, and says which keys to delete.
 
 **Test.** `PurgeTest.deletedValuesLeaveTheEntriesThatALostQueryNodePinned` is marked `@KnownBug`. `deletedValuesLeaveOnceALostQueryNodesPinsAreDeleted` follows the manual.

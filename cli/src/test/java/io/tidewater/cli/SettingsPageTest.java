@@ -13,7 +13,7 @@ class SettingsPageTest {
     /** {@code -Dtidewater.rewrite=true} brings the page up to date. */
     @Test
     void thePageListsEverySettingWithItsDefault() throws IOException {
-        Path page = Path.of(System.getProperty("tidewater.root")).resolve("docs/settings.md");
+        Path page = Path.of(System.getProperty("tidewater.root")).resolve("docs/reference/settings.md");
         String heading = "| setting | default | meaning |\n|---|---|---|\n";
         String text = Files.readString(page);
         String expected = text.substring(0, text.indexOf(heading))

@@ -9,7 +9,10 @@ import picocli.CommandLine.Option;
 
 /** Settings on the command line. */
 final class SetOption {
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a setting; see docs/settings.md.")
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "Changes a setting; see docs/reference/settings.md.")
     List<String> assignments = new ArrayList<>();
 
     /** A key that is given twice is refused, since the later list of exclusions would silently replace the earlier. */

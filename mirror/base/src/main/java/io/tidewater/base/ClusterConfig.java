@@ -99,7 +99,7 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
                     .formatted(
                             name,
                             group.isEmpty() || similar.isEmpty()
-                                    ? "docs/settings.md lists them all."
+                                    ? "docs/reference/settings.md lists them all."
                                     : "Did you mean one of " + String.join(", ", similar) + "?"));
         }
         return setting;

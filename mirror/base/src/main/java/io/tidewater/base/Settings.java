@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 
-/** Every setting. {@code docs/settings.md} is generated from this list. */
+/** Every setting. {@code docs/reference/settings.md} is generated from this list. */
 public final class Settings {
     private static final Map<String, Setting<?>> ALL = new TreeMap<>();
 

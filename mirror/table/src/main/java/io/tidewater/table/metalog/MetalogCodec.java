@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The stored form of a metalog entry, which {@code docs/format.md} describes. The log frames and checksums it. */
+/** The stored form of a metalog entry, which {@code docs/internals/format.md} describes. The log frames and checksums it. */
 final class MetalogCodec {
     private MetalogCodec() {}
 

@@ -5,7 +5,7 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.vector.Mask;
 import java.util.List;
 
-/** The stored form of a change, which {@code docs/format.md} describes. */
+/** The stored form of a change, which {@code docs/internals/format.md} describes. */
 final class ChangeCodec {
     /** The order of the constants is part of the format. */
     private enum Tag {

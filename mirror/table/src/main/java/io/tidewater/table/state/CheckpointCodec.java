@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.TreePMap;
 
-/** The stored form of a whole state, which {@code docs/format.md} describes. */
+/** The stored form of a whole state, which {@code docs/internals/format.md} describes. */
 public final class CheckpointCodec {
     private CheckpointCodec() {}
 

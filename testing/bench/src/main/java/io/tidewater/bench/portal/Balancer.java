@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * A pool of connections to each query node. As with docs/haproxy.cfg, a node that falls silent or turns a client away
+ * A pool of connections to each query node. As with docs/guides/haproxy.cfg, a node that falls silent or turns a client away
  * loses its connections, and gets new ones once it answers again. The queries that it held are sent to another.
  */
 final class Balancer implements AutoCloseable {

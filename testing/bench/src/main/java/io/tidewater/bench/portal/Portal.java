@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A folder that describes a company's dashboards: its tables, policies, data, writers and queries. See docs/benchmark.md. */
+/** A folder that describes a company's dashboards: its tables, policies, data, writers and queries. See docs/reference/benchmark.md. */
 public record Portal(Path folder) {
     /** The one that comes with the project. */
     public static Portal kestrel() {

@@ -28,7 +28,7 @@ final class TestBalancer implements AutoCloseable {
                 .map(node ->
                         "server %s %s:%d port %d\n".formatted(node.name(), node.host(), node.port(), node.adminPort()))
                 .collect(Collectors.joining());
-        String settings = Files.readString(TestCluster.ROOT.resolve("docs/haproxy.cfg"))
+        String settings = Files.readString(TestCluster.ROOT.resolve("docs/guides/haproxy.cfg"))
                 .replace("bind :5432", "bind 127.0.0.1:" + address.getPort())
                 .replaceAll("(?m)^ *(server |default-server check-ssl).*\n", "");
         Path file = Files.writeString(dir.resolve("haproxy.cfg"), settings + servers);
