@@ -41,7 +41,7 @@ Runaways of four users can still fill the long lane and its guest places, until 
 
 ## Idle cores
 
-The heavy lane had a quarter of the cores however idle the machine was: one thread on 7 cores, and two on 8. Spare threads now join its pool, up to seven eighths of the cores.
+The heavy lane had a quarter of the cores however idle the machine was: one thread on 7 cores, and two on 8. Spare threads joined its pool, up to seven eighths of the cores. They have since got [all cores, and no rests](scan-garbage.md#cores).
 
 | way to make them yield | verdict |
 |---|---|
