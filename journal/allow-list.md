@@ -48,11 +48,16 @@ The age of each pattern, its stamp and its list of earlier tables; `had_forgotte
 
 **Tried and failed.** A first version let a star pass a column that had been named like an excluded one and was then renamed. `aCopyOfAnExcludedColumnIsWithheldUntilItIsAllowed` showed it, and such a column is now noted as excluded.
 
+## Where nothing can tell
+
+A migration between an uninstall and a dump can give excluded values a mirrored name, and leave the very catalog that there would be without it. Withholding everything would cost every feed at each major upgrade, and withholding the columns of the same type would miss a table that is made again. So `postgres install` and capture refuse until `source.revision` is raised. The operator's word is all that this proves.
+
+An unseen `USING` was hidden by ordinary DDL on its column, whose own stamp vouched for it. Now each statement first lists the columns that no trigger has witnessed (`save_unwitnessed`). That reads the whole record while anything is excluded, which was not timed. Judging only at the statement's end would withhold a column that is altered after a harmless `VACUUM FULL`.
+
 ## Left
 
-- Between an uninstall and a dump: three statements that drop a column, give its name to the excluded one behind it, and add another; and a mirrored table that is made again from excluded values. The dump is then the same as without them, so only withholding everything would help.
 - Values that the application itself writes into a mirrored column.
-- An unseen `USING` that is followed by ordinary DDL on that column, or on its table in the same transaction, before capture has looked.
+- An unseen `USING`, if ordinary DDL on that column was already waiting for its lock, or came before it in the same transaction. Both were found by reading.
 
 ## An independent try
 

@@ -47,7 +47,6 @@ So each word of a body counts as a name, and the names are followed through view
 
 ## Not covered
 
-- A transaction that is open while a function is replaced may store a generated value by the old body after the comparison has passed. The audit finds that later.
 - If one transaction renames a type while another creates a function that takes it, the function has the old name for that type until the next poll.
 
 ## An independent try

@@ -58,3 +58,32 @@ Timed from launching capture, which takes 4 to 8 s, until the last commit is rea
 
 The single machine was short of CPU. The last run was bound by one connection: stretches are transferred in turn, and four connections at once carried 139 MB/s. Transferring them side by side would take their size in capture's heap, and was not built.
 Warm, capture's reading thread used 27% of a core at the peak. We had no quiet machine of more than 8 cores.
+
+## The benchmark on PostgreSQL
+
+A writer learns only a position at or after its commit's. So the benchmark takes the exact one from the feed of `shipments`, and requires every acknowledged commit there, no later than PostgreSQL said. A second slot would be independent of the mirror, but would load the server that is being measured.
+
+`scripts/bench-postgres-rate mirrored RATE 45`, with the benchmark and capture of 5055dcb6. PostgreSQL 18 with `fsync` off, the mirror, the writers and 200 dashboards shared 32 Zen 3 cores, starting from 1M rows. One run each, with 600 sampled answers, all right.
+
+| commits/s | commit p99 | staleness p99 | dashboard p99 | gates |
+|---|---|---|---|---|
+| 5,000 | 6.0 ms | 3.1 s | 6.8 ms | Passed |
+| **6,500** (159,000 rows/s) | 7.7 ms | 3.2 s | 7.5 ms | Passed |
+| 8,000 | 842 ms | 2.2 s | 14.6 ms | Missed: commit p99, and the backlog grew |
+
+**PostgreSQL's own rate on that machine is not known.** `scripts/bench-postgres-rate alone 25000 25` printed nothing within 130 s, probably because paused writers held locks. With that mended, one run of 10 s on another, busy machine gave 5,157 commits/s, which cannot be compared.
+
+## Seeded migrations and recorded faults
+
+These are all the runs, and none found a difference or a violation.
+
+| code | kind | PostgreSQL | seed | seconds | faults |
+|---|---|---|---|---|---|
+| cb22fb08 | Migrations | 15 | 50101 | 600 | 20 kills of capture |
+| cb22fb08 | Recorded clients | 18 | 50102 | 180 | Kills, pauses, crashes and cuts |
+| cb22fb08 | Migrations | 18 | 50103 | 600 | 18 kills |
+| cb22fb08 | Recorded clients | 15 | 50104 | 180 | As for 50102 |
+| Capture of 68fe8f55, with `source.catch_up_backlog=256kB` | Migrations | 18 | 50105 | 480 | 16 kills |
+| Capture of 587537a4 | Recorded clients | 18 | 50106 | 180 | Kills, crashes, cuts and 3 failovers |
+| The same | Recorded clients | 15 | 50107 | 180 | The same, with 2 failovers |
+| The same | Migrations | 15 | 50108 | 600 | 20 kills |

@@ -93,4 +93,4 @@ A tester (a model) read these changes and the stricter [exclusions](allow-list.m
 | An event trigger that forbids DDL stopped capture once it moved the guard's constant. | The constant stays where it is. |
 | Before `pg_class` was analyzed, a look took 770 ms on PostgreSQL 15. | It no longer scans the catalog for each table. |
 
-Such an event trigger still keeps capture from starting. By reading, it also stops capture when the record of exclusions changes, as it now does after `TRUNCATE`. Patches were not tried under a takeover or a restore.
+Such an event trigger also stopped capture after a `TRUNCATE`, and kept it from starting. Capture now writes its state under `session_replication_role = replica`, if its role may set that. Patches were not tried under a takeover or a restore.
