@@ -16,14 +16,14 @@ A cached column allocates only its packed form. A sweep's row group gives its ar
 
 The figures are megabytes allocated by one query node, from async-profiler's `alloc=1m`, in one run each. It had a lived-in history of 50M rows, a memory cache of 200 MB, a disk cache of 400 MB, and no commits, shapes or indexes. The answers were the same to the byte.
 
-| | before | decoding into borrowed arrays | fetched bytes and dictionaries too |
-|---|---|---|---|
-| 48 statements of `ops_*` and `explore_*`, after a restart | 6,543 | 1,684 | 1,210 |
-| The same again | 5,933 | 1,402 | 832 |
-| Three groupings of all line items | 5,960 | 1,104 | 496 |
+| | before | decoding into borrowed arrays |
+|---|---|---|
+| 48 statements of `ops_*` and `explore_*`, after a restart | 6,543 | 1,684 |
+| The same again | 5,933 | 1,402 |
+| Three groupings of all line items | 5,960 | 1,104 |
 
-The last column is the commit "Fetch a sweep's bytes and dictionaries into borrowed arrays". Processor time did not change beyond the noise.
-What it leaves is the cache's own columns, dictionaries' offsets, page headers and selections. A row group of under 16,384 rows, as pending ones often are, still allocates its values.
+Processor time did not change beyond the noise.
+What is left is fetched bytes, dictionaries, the cache's own columns, page headers and selections. A row group of under 16,384 rows, as pending ones often are, still allocates its values.
 
 ## Cores
 
