@@ -13,14 +13,29 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StorageTest {
     @Test
+    void aDeletedFolderIsMadeAgain(@TempDir Path folder) throws IOException {
+        Path cache = folder.resolve("cache");
+        var storage = new Storage(new MemoryStore(), Environment.SYSTEM, 1 << 20, 1 << 20, cache);
+        Files.delete(cache);
+
+        Block block = storage.spill(HashCode.fromLong(0), 0, new byte[] {7});
+
+        byte[] read = new byte[1];
+        assertThat(storage.copy(block, 0, read, 0, 1)).isTrue();
+        assertThat(read).containsExactly(7);
+        assertThat(storage.diskProblem()).isEmpty();
+    }
+
+    @Test
     void aDisksProblemEndsWithItsCauseThoughNoReadComes(@TempDir Path folder) throws IOException {
         Path cache = folder.resolve("cache");
         var storage = new Storage(new MemoryStore(), Environment.SYSTEM, 1 << 20, 1 << 20, cache);
         Files.delete(cache);
+        Files.createFile(cache);
         storage.spill(HashCode.fromLong(0), 0, new byte[1]);
         assertThat(storage.diskProblem()).isPresent();
 
-        Files.createDirectory(cache);
+        Files.delete(cache);
 
         assertThat(storage.diskProblem()).isEmpty();
         assertThat(cache).isEmptyDirectory();
