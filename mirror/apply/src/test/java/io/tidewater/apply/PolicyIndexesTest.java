@@ -1,5 +1,8 @@
 package io.tidewater.apply;
 
+import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.index.IndexRequests;
+import io.tidewater.table.state.Ancestor;
 import static io.tidewater.apply.Family.NOTES;
 import static io.tidewater.apply.Family.OWNER;
 import static io.tidewater.apply.Family.PROJECTS;
@@ -85,6 +88,36 @@ class PolicyIndexesTest {
         protect(NOTES, condition);
         assertHasRunsByTenant(TASKS);
         assertHasRunsByTenant(NOTES);
+    }
+
+    @Test
+    void membershipsAreNoParentsThoughMostTenantsHaveOneMember() {
+        mirror.batches.publish(
+                List.of(),
+                List.of(family.write(mirror.batches, NOTES, Operation.INSERT, IntStream.range(300, 3000), id -> id * 4 / 5)));
+        mirror.round();
+
+        protect(PROJECTS, "(owner IN ( SELECT m.owner FROM public.notes m WHERE (m.body = CURRENT_USER)))");
+
+        assertHasRunsByTenant(PROJECTS);
+    }
+
+    @Test
+    void queriesThroughMembershipsGetRunsByTenantAndNotByUser() {
+        for (int table : List.of(PROJECTS, NOTES)) {
+            mirror.batches.publish(
+                    List.of(),
+                    List.of(family.write(mirror.batches, table, Operation.INSERT, IntStream.range(300, 3000), id -> id / 3)));
+        }
+        mirror.round();
+
+        IndexRequests.send(
+                mirror.clock,
+                mirror.objects,
+                IndexRequest.want(PROJECTS, OWNER, List.of()).under(List.of(new Ancestor(NOTES, OWNER, Family.BODY))));
+        mirror.round();
+
+        assertThat(indexes(PROJECTS)).extracting(IndexDefinition::ancestors).containsExactly(List.of());
     }
 
     @Test

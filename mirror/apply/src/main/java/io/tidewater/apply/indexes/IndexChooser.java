@@ -1,5 +1,6 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.access.SourceAccess;
@@ -114,7 +115,7 @@ public final class IndexChooser {
         long clock = committer.clockMillis();
         switch (request.kind()) {
             case WANT -> {
-                designer.design(state, request, Origin.QUERIES, mayReorder(table, subject))
+                designer.design(state, belowMemberships(state, request), Origin.QUERIES, mayReorder(table, subject))
                         .ifPresent(index -> define(table, index));
                 if (request.orderColumnId().isPresent()) {
                     ordersKept.putIfAbsent(subject, clock + ORDER_KEPT.toMillis());
@@ -213,10 +214,27 @@ public final class IndexChooser {
                         .equals(index.ancestors());
     }
 
-    /**
-     * A table that has many rows for each value lists a tenant's members, and is no parent. The way ends before it, as it
-     * does before one that cannot be joined.
-     */
+    /** A parent has one row for each value. A sample shows few of a large table's repeats, so even those count. */
+    private boolean listsMembers(Ancestry.Step step) {
+        return !step.table().schema().keyColumnIds().equals(List.of(step.join().id()))
+                && !step.table().files().isEmpty()
+                && IndexSample.take(bench, step.table(), step.join()).variety(step.join()).repeats();
+    }
+
+    /** Queries that begin at a user's memberships would have a table stored by user. Those that look its rows up by their key may. */
+    private IndexRequest belowMemberships(MirrorState state, IndexRequest want) {
+        TableSchema table = state.table(want.tableId()).schema();
+        List<Ancestor> way = want.ancestors();
+        if (way.isEmpty() || table.keyColumnIds().equals(List.of(want.columnId()))) {
+            return want;
+        }
+        return Ancestry.of(state, table.column(want.columnId()).orElseThrow(), way)
+                .filter(ancestry -> listsMembers(ancestry.steps().getLast()))
+                .map(_ -> want.under(way.subList(0, way.size() - 1)))
+                .orElse(want);
+    }
+
+    /** A policy's way ends before a table that lists a tenant's members, as it does before one that cannot be joined. */
     private IndexRequest withoutMemberships(MirrorState state, IndexRequest want) {
         long parents = Ancestry.of(
                         state,
@@ -227,15 +245,8 @@ public final class IndexChooser {
                         want.ancestors())
                 .stream()
                 .flatMap(ancestry -> ancestry.steps().stream())
-                .takeWhile(step -> step.table()
-                                .schema()
-                                .keyColumnIds()
-                                .equals(List.of(step.join().id()))
-                        || step.table().files().isEmpty()
-                        || !IndexSample.take(bench, step.table(), step.join())
-                                .variety(step.join())
-                                .isShared())
-                .count();
+                .takeWhile(step -> !listsMembers(step))
+.count();
         return want.under(want.ancestors().stream().limit(parents).toList());
     }
 

@@ -28,11 +28,6 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
         boolean repeats() {
             return values < UNIQUE_SHARE * rows;
         }
-
-        /** Whether that is the rule. */
-        boolean isShared() {
-            return 2 * values <= rows;
-        }
     }
 
     private static final int LEAST_VALUES = 32;

@@ -229,6 +229,9 @@ public final class SliceScans {
         if (column == null || !StatementScans.compareAlike(column.column().type(), parentColumn.type())) {
             return Long.MAX_VALUE;
         }
+        if (child.search != null && child.search.columnId() == join.columnId()) {
+            return Long.MAX_VALUE;
+        }
         for (Filter term : child.terms) {
             if (term instanceof Filter.In in && in.columnId() == join.columnId()) {
                 return Long.MAX_VALUE;
