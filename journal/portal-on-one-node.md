@@ -26,3 +26,29 @@ The one run with corrected totals took 1.67 ms at 2,000 against 2.21 without. It
 
 **Five panels** at 25,000 commits a second and 10M rows: `e77b8691` passed every gate, with a p99 of 7.8 ms in its last quarter. `63cfbf20` had 8.8 ms and passed in one run.
 In the other its cores waited 21 s for the host: the p99 was 40 ms, panel 5's was 882 ms, and the commit gate was missed.
+
+## At `cb22fb08`
+
+Two runs side by side on one 32-core AMD EPYC machine, once each, with row security, 1,000 commits a second and steps of 15 s. The first one's other processes shared the second one's cores.
+
+    scripts/portal --target mirror --scale 20 --queries 2000,4000,5000,5000 --duration 15s --events giant,restart
+
+| rows, heap | step | queries a second | CPU for each, ms | tenants' p99, ms | lag, s |
+|---|---|---|---|---|---|
+| 20M, 16 GB | warming | 2,000; 4,000 | 3.60; 1.75 | 61; 84 | 1.0; 0.8 |
+| | steady | 5,000 | 1.13; 1.10 | 16; 28 | 0.9 |
+| | beside a transaction of 5M rows | 5,000 | 1.16; 1.28 | 20; 21 | 1.3; **3.0** |
+| 2M, 2 GB | steady | 4,000 | 0.70 | 17 | 1.0 |
+| | steady | 8,000 | 0.65; 0.55; 0.57 | **106**; 31; 43 | 0.7 to 0.9 |
+| | overloaded | 20,000 offered | 0.58 | **7,197** | 1.1 |
+
+The first was stopped before its restart had been measured or any answer checked. The second had the forerunner's driver, and its 3,666 checked answers were right. Its heap had five full collections, of up to 224 ms.
+
+- **Small queries still queue in an overload.** The node answered about 12,000 a second, stayed fresh and refused none. A full pool looks just like clients that each wait for their answer, and refusing those costs throughput, so this was left.
+- **Warming up is mostly compiling.** On a busy machine the optimising compiler took 118 s of processor time in a node's first 90 s.
+  With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9` it took 67 s, but the whole node took no less. They are not used.
+
+## Memberships
+
+On a third schema, with three users for each tenant, the table of memberships was taken for a parent. Tables were then stored by user, and two of them twice.
+A parent is now refused if a hundredth of its sampled values repeat, where it took half, and the rule also holds for runs that queries ask for. All six tables with a tenant's column are now stored by it, and the runs took 115 MB for 153.

@@ -1,8 +1,5 @@
 package io.tidewater.apply;
 
-import io.tidewater.table.index.IndexRequest;
-import io.tidewater.table.index.IndexRequests;
-import io.tidewater.table.state.Ancestor;
 import static io.tidewater.apply.Family.NOTES;
 import static io.tidewater.apply.Family.OWNER;
 import static io.tidewater.apply.Family.PROJECTS;
@@ -15,12 +12,15 @@ import io.tidewater.base.Position;
 import io.tidewater.table.access.Grantees;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
 import java.time.Duration;
@@ -94,7 +94,8 @@ class PolicyIndexesTest {
     void membershipsAreNoParentsThoughMostTenantsHaveOneMember() {
         mirror.batches.publish(
                 List.of(),
-                List.of(family.write(mirror.batches, NOTES, Operation.INSERT, IntStream.range(300, 3000), id -> id * 4 / 5)));
+                List.of(family.write(
+                        mirror.batches, NOTES, Operation.INSERT, IntStream.range(300, 3000), id -> id * 4 / 5)));
         mirror.round();
 
         protect(PROJECTS, "(owner IN ( SELECT m.owner FROM public.notes m WHERE (m.body = CURRENT_USER)))");
@@ -107,7 +108,8 @@ class PolicyIndexesTest {
         for (int table : List.of(PROJECTS, NOTES)) {
             mirror.batches.publish(
                     List.of(),
-                    List.of(family.write(mirror.batches, table, Operation.INSERT, IntStream.range(300, 3000), id -> id / 3)));
+                    List.of(family.write(
+                            mirror.batches, table, Operation.INSERT, IntStream.range(300, 3000), id -> id / 3)));
         }
         mirror.round();
 

@@ -1,6 +1,5 @@
 package io.tidewater.apply.indexes;
 
-import io.tidewater.table.state.Ancestor;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.access.SourceAccess;
@@ -9,6 +8,7 @@ import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexDefinition.Origin;
@@ -218,7 +218,9 @@ public final class IndexChooser {
     private boolean listsMembers(Ancestry.Step step) {
         return !step.table().schema().keyColumnIds().equals(List.of(step.join().id()))
                 && !step.table().files().isEmpty()
-                && IndexSample.take(bench, step.table(), step.join()).variety(step.join()).repeats();
+                && IndexSample.take(bench, step.table(), step.join())
+                        .variety(step.join())
+                        .repeats();
     }
 
     /** Queries that begin at a user's memberships would have a table stored by user. Those that look its rows up by their key may. */
@@ -246,7 +248,7 @@ public final class IndexChooser {
                 .stream()
                 .flatMap(ancestry -> ancestry.steps().stream())
                 .takeWhile(step -> !listsMembers(step))
-.count();
+                .count();
         return want.under(want.ancestors().stream().limit(parents).toList());
     }
 
