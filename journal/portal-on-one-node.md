@@ -50,5 +50,5 @@ The first was stopped before its restart had been measured or any answer checked
 
 ## Memberships
 
-On a third schema, with three users for each tenant, the table of memberships was taken for a parent. Tables were then stored by user, and two of them twice.
-A parent is now refused if a hundredth of its sampled values repeat, where it took half, and the rule also holds for runs that queries ask for. All six tables with a tenant's column are now stored by it, and the runs took 115 MB for 153.
+On a third schema, with three users for each tenant, the table of memberships was taken for a parent. Tables were then stored by user, and some twice.
+A parent is now refused if a hundredth of its sampled values repeat, where it took half, and the rule also holds for runs that queries ask for. Those tables are now stored by tenant, and the runs of 4M rows took 114 MB in place of 149.
