@@ -92,6 +92,24 @@ class LargeTenantsTest {
                 .isBetween(1L, book.index(ORDERS).bytes() / 2);
     }
 
+    @Test
+    void anOrderThatLeavesALargeTenantKeepsItsLines() {
+        book.written.begin();
+        for (long id = 0; id < 160_000; id++) {
+            book.put(LINES, new Row(id + 1, id / 40 * 3, 0));
+        }
+        book.written.publish(0);
+        book.apply();
+        book.written.cover(LINES, book.index(LINES).definition());
+        book.written.begin();
+        book.put(ORDERS, new Row(6000, LARGER, 0));
+        book.written.publish(0);
+        MirrorFollower node = book.node(64 * MB, 64 * MB, null);
+        assertThat(Scans.rows(scans(node, rowsOf(ORDERS, LARGER, 0), OrderBook.lines(Filter.TRUE))
+                        .getLast()))
+                .hasSize(40 + OrderBook.LINES_EACH);
+    }
+
     /** Their times rise by random steps, and take nearly all of their bytes. */
     private void addTenants() {
         book.written.begin();

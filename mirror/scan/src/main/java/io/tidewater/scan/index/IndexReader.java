@@ -40,6 +40,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +76,26 @@ public final class IndexReader {
         }
     }
 
-    /** What is asked of one run: the pages of these parts that may hold such values of the column that they are sorted by. */
-    private record Search(IndexRun run, List<DataFile> parts, Predicate.Within condition) {}
+    /** What is asked of one run: the pages of these parts that may hold such values of the column that they are sorted by, and of a child's that refers to its parents. */
+    private record Search(
+            IndexRun run, List<DataFile> parts, Predicate.Within condition, Predicate.@Nullable Within referring) {
+        Search(IndexRun run, List<DataFile> parts, Predicate.Within condition) {
+            this(run, parts, condition, null);
+        }
+
+        /** One parent that has left a large tenant leads to all of that one's pages, so those are ruled out before they are decoded. */
+        void narrow(PageDirectory directory, List<Integer> numbers) {
+            if (referring != null
+                    && numbers.size() > MOST_SHARED_PAGES
+                    && ValueOrder.of(referring.column().type()) == ValueOrder.INTEGERS) {
+                ValueSet values = referring.values();
+                long[] bounds = directory.bounds(referring.column());
+                numbers.removeIf(number ->
+                        values.covers(new Value.OfLong(bounds[2 * number]), new Value.OfLong(bounds[2 * number + 1]))
+                                == Verdict.NONE);
+            }
+        }
+    }
 
     /** One of a list of files. */
     private record Numbered(int number, PageBounds bounds) {
@@ -119,14 +138,14 @@ public final class IndexReader {
     }
 
     /** The pages of a child table's runs that may hold the children of these values, under whichever tenants they lie. */
-    public List<Page> pagesOfChildren(List<IndexRun> runs, ValueSet values, @Nullable Parents parents) {
+    public List<Page> pagesOfChildren(List<IndexRun> runs, Predicate.Within referring, @Nullable Parents parents) {
         Map<Long, Predicate.Within> soughtSince = new HashMap<>();
         Function<IndexRun, Predicate.Within> sought = run -> soughtSince.computeIfAbsent(
                 parents == null ? 0 : run.labelled().position(),
                 since -> new Predicate.Within(
                         Labels.LINK,
                         (parents == null || since == 0
-                                        ? values
+                                        ? referring.values()
                                         : parents.writtenAfter().apply(since))
                                 .codes()));
         List<Page> linkPages = pages(runs.stream()
@@ -149,7 +168,7 @@ public final class IndexReader {
         });
         return pages(runs.stream()
                 .filter(run -> labelsByRun.containsKey(run.id()))
-                .map(run -> new Search(run, run.parts(), labelled(labelsByRun.get(run.id()))))
+                .map(run -> new Search(run, run.parts(), labelled(labelsByRun.get(run.id())), referring))
                 .toList());
     }
 
@@ -260,6 +279,7 @@ public final class IndexReader {
                 PageDirectory directory = directoryOf(part);
                 List<Integer> numbers = new ArrayList<>();
                 addMatching(directory, search.condition, numbers::add);
+                search.narrow(directory, numbers);
                 for (IndexPage page : directory.pages(numbers)) {
                     pages.add(new Page(search.run, part, page, new PageBounds(page.file())));
                 }
@@ -282,11 +302,20 @@ public final class IndexReader {
             if (condition.verdict(first.bounds) != Verdict.NONE) {
                 matching.accept(first.number);
             }
+        } else if (areOfOneSoughtValue(first.bounds, last.bounds, condition)) {
+            IntStream.rangeClosed(first.number, last.number).forEach(matching);
         } else if (mayMatch(first.bounds, last.bounds, condition)) {
             int middle = (first.number + last.number) / 2;
             addMatching(files, first, first.other(files, middle), condition, matching);
             addMatching(files, last.other(files, middle + 1), last, condition, matching);
         }
+    }
+
+    private static boolean areOfOneSoughtValue(PageBounds first, PageBounds last, Predicate.Within condition) {
+        return Objects.equals(
+                        first.stats(condition.column()).min(),
+                        last.stats(condition.column()).max())
+                && condition.verdict(first) == Verdict.ALL;
     }
 
     private static boolean mayMatch(PageBounds first, PageBounds last, Predicate.Within condition) {

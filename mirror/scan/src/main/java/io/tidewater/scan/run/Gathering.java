@@ -261,7 +261,7 @@ public final class Gathering {
             List<IndexReader.Page> pages = index.isChild()
                     ? reader.pagesOfChildren(
                             coverage.runs(),
-                            sought.condition.values(),
+                            sought.condition,
                             sought.parents != null && index.ancestors().equals(List.of(sought.parents.table()))
                                     ? sought.parents
                                     : null)

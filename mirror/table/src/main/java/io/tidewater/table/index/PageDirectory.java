@@ -4,7 +4,10 @@ import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.RandomAccess;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the pages of a part, and then its {@link Band}s. A page has the statistics of a few columns alone: ask
@@ -19,11 +23,15 @@ import java.util.stream.IntStream;
  * and a search meets few.
  */
 public final class PageDirectory extends AbstractList<DataFile> implements RandomAccess {
+    /** Each page's least and greatest value. */
+    private record Bounds(int columnId, long[] ofPages) {}
+
     private final DataFile part;
     private final byte[] bytes;
     private final int[] pageStarts;
     private final int[] bandStarts;
     private final int[] firstPagesOfBands;
+    private volatile @Nullable Bounds lastBounds;
 
     /** Verifies the bytes. */
     public PageDirectory(DataFile part, byte[] bytes) {
@@ -70,6 +78,24 @@ public final class PageDirectory extends AbstractList<DataFile> implements Rando
     @Override
     public int size() {
         return pageStarts.length;
+    }
+
+    /** Each page's least and greatest value of an integer column, in turn. They are decoded once, and must not be changed. */
+    public long[] bounds(Column column) {
+        Bounds known = lastBounds;
+        if (known == null || known.columnId != column.id()) {
+            known = new Bounds(column.id(), new long[2 * size()]);
+            for (int number = 0; number < size(); number++) {
+                DataFile page = get(number);
+                ColumnStats stats = page.has(column) ? page.stats(column) : null;
+                known.ofPages[2 * number] =
+                        stats != null && stats.min() instanceof Value.OfLong(long min) ? min : Long.MIN_VALUE;
+                known.ofPages[2 * number + 1] =
+                        stats != null && stats.max() instanceof Value.OfLong(long max) ? max : Long.MAX_VALUE;
+            }
+            lastBounds = known;
+        }
+        return known.ofPages;
     }
 
     public List<IndexPage> pages() {
