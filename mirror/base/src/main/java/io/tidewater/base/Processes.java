@@ -37,6 +37,17 @@ public final class Processes {
         }
     }
 
+    /** Resumes those that a signal has stopped. */
+    public static void resume(Stream<ProcessHandle> processes) throws IOException {
+        List<String> paused = processes
+                .filter(Processes::isPaused)
+                .map(process -> Long.toString(process.pid()))
+                .toList();
+        if (!paused.isEmpty()) {
+            new ProcessBuilder("sh", "-c", "kill -CONT " + String.join(" ", paused)).start();
+        }
+    }
+
     /** Whether a signal has stopped it. */
     public static boolean isPaused(ProcessHandle process) {
         try {

@@ -3,6 +3,7 @@ package io.tidewater.engine;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Processes;
 import io.tidewater.base.Threads;
 import java.io.File;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,6 +158,8 @@ final class WorkerProcess implements AutoCloseable {
                 while (!started.waitFor(Duration.ofSeconds(closed ? 0 : 1))) {
                     if (closed || silentSeconds.incrementAndGet() > SILENT_SECONDS) {
                         started.destroyForcibly().waitFor();
+                    } else if (silentSeconds.get() > 1) {
+                        Processes.resume(Stream.of(started.toHandle()));
                     }
                 }
             }

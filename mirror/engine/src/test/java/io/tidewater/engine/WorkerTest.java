@@ -241,7 +241,19 @@ class WorkerTest {
             next.set(METRICS.gauges().getOrDefault(Gauges.WORKER_PID, 0).longValue());
             return next.get() > 0 && next.get() != pid;
         });
-        Programs.run(List.of("sh", "-c", "kill -STOP %1$d; sleep 8; kill -CONT %1$d".formatted(next.get())));
+        // The node keeps resuming it.
+        Programs.run(
+                List.of("sh", "-c", "for i in $(seq 160); do kill -STOP %d; sleep 0.05; done".formatted(next.get())));
+    }
+
+    @Test
+    void aPausedWorkerIsResumed() {
+        List<String> answer = rows(COUNT, new Rows(THREE_ROWS, HEAVY));
+        long worker = figure(Gauges.WORKER_PID);
+        Programs.run(List.of("sh", "-c", "kill -STOP " + worker));
+
+        assertThat(rows(COUNT, new Rows(THREE_ROWS, HEAVY))).isEqualTo(answer);
+        assertThat(figure(Gauges.WORKER_PID)).isEqualTo(worker);
     }
 
     private static void killWorker() {

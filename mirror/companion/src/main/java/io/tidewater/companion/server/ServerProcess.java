@@ -135,14 +135,9 @@ final class ServerProcess implements AutoCloseable {
 
     /** Resumes any of its processes that a signal has paused. */
     void wake() {
-        List<String> paused = Stream.concat(Stream.of(supervisor.toHandle()), supervisor.descendants())
-                .filter(Processes::isPaused)
-                .map(process -> Long.toString(process.pid()))
-                .toList();
+
         try {
-            if (!paused.isEmpty()) {
-                new ProcessBuilder("sh", "-c", "kill -CONT " + String.join(" ", paused)).start();
-            }
+            Processes.resume(Stream.concat(Stream.of(supervisor.toHandle()), supervisor.descendants()));
         } catch (IOException e) {
             throw new ServerLost(e);
         }
