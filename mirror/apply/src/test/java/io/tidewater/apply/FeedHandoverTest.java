@@ -101,6 +101,23 @@ class FeedHandoverTest {
     }
 
     @Test
+    void aReaderFromAfterTheDropMissesNothingOfALaterNamesake() {
+        trade();
+        TableSchema old = orders.table;
+        orders = orders(2);
+        var dropped = new Position(mirror.batches.last().through().value() + 1);
+        mirror.batches.publish(List.of(new SchemaChange.Drop(dropped, old.id())), List.of());
+        mirror.batches.publish(
+                List.of(new SchemaChange.Define(
+                        new Position(mirror.batches.last().through().value() + 1),
+                        new TableSchema(2, 1, old.namespace(), old.name(), old.columns(), old.keyColumnIds()))),
+                List.of());
+        IntStream.range(0, 3).forEach(_ -> mirror.round());
+
+        assertThat(feed().past().lastMissing().position()).isEqualTo(dropped);
+    }
+
+    @Test
     void aFeedWhoseUnmergedChangesAreLostIsNotPassedOn() {
         Position last = trade();
         mirror.objects.delete(mirror.batches.last().objects().getFirst());

@@ -114,7 +114,14 @@ public final class Refounder {
         VacatedNames names = VacatedNames.NONE;
         for (SchemaChange change : foundation.schemaChanges()) {
             if (change instanceof SchemaChange.Define define) {
-                names = names.plus(define.table(), new VacatedNames.Vacancy(0, Commit.NONE));
+                names = names.plus(
+                        define.table(),
+                        new VacatedNames.Vacancy(
+                                0,
+                                Commit.NONE,
+                                new Commit(
+                                        define.position(),
+                                        foundation.end().head().commitTimeMicros())));
             }
         }
         return names;

@@ -80,7 +80,11 @@ final class Handovers {
 
     private void leave(int id, Position position) {
         vacated = vacated.plus(
-                lastName(id), new VacatedNames.Vacancy(id, table(id).feed().lastEntryThrough(position)));
+                lastName(id),
+                new VacatedNames.Vacancy(
+                        id,
+                        table(id).feed().lastEntryThrough(position),
+                        new Commit(position, span.end().head().commitTimeMicros())));
     }
 
     /** A reader who has all entries of the name's last table can go on only if a truncation voids that table's rows. */
@@ -89,9 +93,7 @@ final class Handovers {
         vacated.find(schema)
                 .filter(last -> lastCopy(last.tableId()) != lastCopy(id))
                 .ifPresent(last -> {
-                    Commit missing = isTruncated(id, position)
-                            ? last.lastEntry()
-                            : new Commit(position, span.end().head().commitTimeMicros());
+                    Commit missing = isTruncated(id, position) ? last.lastEntry() : last.since();
                     tables = tables.plus(id, table(id).with(table(id).feed().missing(missing)));
                 });
         vacated = vacated.minus(schema);

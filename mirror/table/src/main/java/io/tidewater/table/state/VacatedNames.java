@@ -17,8 +17,11 @@ public record VacatedNames(TreePMap<String, Vacancy> byName) {
     /** Past so many, the half with the oldest entries is forgotten. */
     private static final int MAX_NAMES = 10_000;
 
-    /** @param lastEntry the newest that the table's feed had under the name */
-    public record Vacancy(int tableId, Commit lastEntry) {}
+    /**
+     * @param lastEntry the newest that the table's feed had under the name
+     * @param since the commit that gave the name up
+     */
+    public record Vacancy(int tableId, Commit lastEntry, Commit since) {}
 
     public VacatedNames plus(TableSchema name, Vacancy vacancy) {
         TreePMap<String, Vacancy> kept = byName.size() < MAX_NAMES
@@ -49,11 +52,12 @@ public record VacatedNames(TreePMap<String, Vacancy> byName) {
             out.writeString(name.getKey());
             out.writeVarLong(name.getValue().tableId());
             name.getValue().lastEntry().writeTo(out);
+            name.getValue().since().writeTo(out);
         });
     }
 
     static VacatedNames readFrom(ByteInput in) {
-        return new VacatedNames(TreePMap.from(ImmutableMap.copyOf(
-                in.readList(() -> Map.entry(in.readString(), new Vacancy(in.readVarInt(), Commit.readFrom(in)))))));
+        return new VacatedNames(TreePMap.from(ImmutableMap.copyOf(in.readList(() ->
+                Map.entry(in.readString(), new Vacancy(in.readVarInt(), Commit.readFrom(in), Commit.readFrom(in)))))));
     }
 }
