@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import com.google.common.collect.Range;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
@@ -47,6 +48,11 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     @Override
     public TableSummary summary(int tableId) {
         return snapshot.summary(tableId);
+    }
+
+    @Override
+    public List<Range<Long>> lostStarts(int tableId, int columnId) {
+        return snapshot.lostStarts(tableId, columnId);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.pushdown;
 
+import com.google.common.collect.Range;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
@@ -19,17 +20,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * Finds the lower bounds of chosen columns that no scan is told of: those that come from other rows, and those of another
- * type. Each gets a query for its least value. One that comes from the chosen columns' own tables is no bound.
+ * Finds the lower bounds of chosen columns that no scan is told of: those that come from other rows, those of another
+ * type, and those of an expression. Each gets a query for its least value. One that comes from the chosen columns' own tables is no bound.
  */
 public final class LowerBounds {
     private static final Operation FLOOR = Operation.sql("floor_bound", "TRY_CAST(floor($0) AS BIGINT)");
     private static final Operation CEILING = Operation.sql("ceiling_bound", "TRY_CAST(ceil($0) AS BIGINT)");
     private static final Operation DECIMAL = Operation.sql("decimal_bound", "TRY_CAST($0 AS DECIMAL(38, 9))");
+
+    private static final Operation LEAST_ELEMENT = Operation.sql("least_element", "list_min($0)");
 
     /** @param least gives at most one row, with an integer or a timestamp */
     public record Bound(Relation.Table table, int columnId, boolean inclusive, Plan.Select least) {}
@@ -42,6 +46,12 @@ public final class LowerBounds {
 
     private final List<Bound> found = new ArrayList<>();
 
+    /** Conditions that may hold from some value of a chosen column on, though they do not compare the column itself. */
+    private final List<Expr> indirect = new ArrayList<>();
+
+    /** The values that have a bound of their own. */
+    private final List<Expr> bounded = new ArrayList<>();
+
     private LowerBounds(Plan.Select query, BiPredicate<Relation.Table, Relation.Attribute> isChosen) {
         chosen = new ChosenColumns(query, isChosen);
         query.walk(steps::add);
@@ -52,38 +62,112 @@ public final class LowerBounds {
                 .forEach(output -> definitions.put(output.slot(), output.value()));
     }
 
-    /** @throws PgException if the least value of one cannot be computed by itself */
-    public static List<Bound> in(Plan.Select query, BiPredicate<Relation.Table, Relation.Attribute> isChosen) {
+    /**
+     * @param watched an expression cannot be solved for its column, so its bound is found only within these ranges, as their upper end
+     * @throws PgException if the least value of one cannot be computed by itself
+     */
+    public static List<Bound> in(
+            Plan.Select query,
+            BiPredicate<Relation.Table, Relation.Attribute> isChosen,
+            BiFunction<Relation.Table, Relation.Attribute, List<Range<Long>>> watched) {
         var bounds = new LowerBounds(query, isChosen);
         bounds.steps.stream().flatMap(LowerBounds::conditions).distinct().forEach(each -> bounds.search(each, false));
+        var formulas = new ColumnFormulas(bounds.steps, bounds.chosen);
+        List<Plan.Scan> begun = bounds.bounded.stream()
+                .flatMap(formulas::of)
+                .map(ColumnFormulas.Formula::scan)
+                .toList();
+        bounds.indirect.stream()
+                .flatMap(formulas::of)
+                .filter(test -> !begun.contains(test.scan()))
+                .forEach(
+                        test -> bounds.noteTurns(test, watched.apply(test.scan().table(), test.column())));
         return bounds.found;
     }
 
     private void search(Expr condition, boolean negated) {
+        List<Expr> parts = condition.children();
         if (condition.isCallOf(Core.AND) || condition.isCallOf(Core.OR) || condition.isCallOf(Core.NOT)) {
-            condition.children().forEach(term -> search(term, negated != condition.isCallOf(Core.NOT)));
+            parts.forEach(term -> search(term, negated != condition.isCallOf(Core.NOT)));
+        } else if (condition instanceof Expr.Subquery(var form, Plan.Select rows, Expr operand, Comparison comparison)
+                && form == Expr.Subquery.Form.ANY) {
+            search(
+                    comparison.apply(
+                            operand, negated ? greatestOf(rows) : rows.slots().getFirst()),
+                    negated);
+        } else if (condition.isCallOf(Core.IN)) {
+            parts.stream().skip(1).forEach(each -> search(Comparison.EQUAL.apply(parts.getFirst(), each), negated));
+        } else if (condition.isCallOf(Core.IN_ARRAY)) {
+            Expr least = Call.of(LEAST_ELEMENT, parts.getLast().type().scalar(), parts.getLast());
+            search(Comparison.EQUAL.apply(parts.getFirst(), least), negated);
+        } else {
+            Comparison.of(condition)
+                    .ifPresentOrElse(
+                            it -> compare(parts.getFirst(), negated ? it.negated() : it, parts.getLast()),
+                            () -> indirect.add(negated ? Core.not(condition) : condition));
         }
-        Comparison.of(condition).map(it -> negated ? it.negated() : it).ifPresent(comparison -> {
-            List<Expr> sides = condition.children();
-            note(sides.getFirst(), comparison, sides.getLast());
-            note(sides.getLast(), comparison.mirrored(), sides.getFirst());
-        });
     }
 
-    private void note(Expr side, Comparison comparison, Expr operand) {
+    private void compare(Expr left, Comparison comparison, Expr right) {
+        if (!columnsOf(left).isEmpty() || !columnsOf(right).isEmpty()) {
+            note(left, comparison, right);
+            note(right, comparison.mirrored(), left);
+        } else if (comparison == Comparison.EQUAL) {
+            indirect.add(Comparison.AT_LEAST.apply(left, right));
+            indirect.add(Comparison.AT_MOST.apply(left, right));
+        } else if (comparison.needsOrder()) {
+            indirect.add(comparison.apply(left, right));
+        }
+    }
+
+    private Set<ChosenColumns.Column> columnsOf(Expr side) {
         boolean isCast = hasFractions(side)
                 && side.children().size() == 1
                 && side.children().getFirst().type().is(Kind.INT8);
-        Set<ChosenColumns.Column> columns = chosen.of(isCast ? side.children().getFirst() : side);
+        return chosen.of(isCast ? side.children().getFirst() : side);
+    }
+
+    private void note(Expr side, Comparison comparison, Expr operand) {
+        Set<ChosenColumns.Column> columns = columnsOf(side);
         boolean inclusive = comparison == Comparison.AT_LEAST || comparison == Comparison.EQUAL;
-        if (columns.isEmpty()
-                || !(inclusive || comparison == Comparison.GREATER)
-                || (chosen.has(side) && operand.isKnownEarly())) {
+        if (columns.isEmpty() || !(inclusive || comparison == Comparison.GREATER)) {
+            return;
+        } else if (chosen.has(side) && operand.isKnownEarly()) {
+            bounded.add(side);
             return;
         }
-        least(uncorrelated(operand), inclusive)
-                .ifPresent(least -> columns.forEach(column ->
-                        found.add(new Bound(column.table(), column.attribute().id(), inclusive, least))));
+        least(uncorrelated(operand), inclusive).ifPresent(least -> {
+            bounded.add(side);
+            columns.forEach(column ->
+                    found.add(new Bound(column.table(), column.attribute().id(), inclusive, least)));
+        });
+    }
+
+    /** A test begins to hold within a range if it holds at the upper end, and not at the lower. */
+    private void noteTurns(ColumnFormulas.Formula test, List<Range<Long>> ranges) {
+        for (Range<Long> range : ranges) {
+            Expr failsBelow = Call.of(Core.IS_DISTINCT, SqlType.BOOL, test.at(range.lowerEndpoint()), Core.TRUE);
+            Expr start = Core.when(
+                    Core.and(List.of(failsBelow, test.at(range.upperEndpoint()))),
+                    new Expr.Constant(range.upperEndpoint(), SqlType.INT8),
+                    Expr.nothing(SqlType.INT8));
+            least(uncorrelated(start), true)
+                    .ifPresent(least -> found.add(
+                            new Bound(test.scan().table(), test.column().id(), true, least)));
+        }
+    }
+
+    private static Expr greatestOf(Plan.Select rows) {
+        Slot value = rows.slots().getFirst();
+        return Expr.Subquery.of(
+                Expr.Subquery.Form.SCALAR,
+                Plan.Select.of(rows, List.of(), List.of(Plan.Projection.of(value)))
+                        .arranged(firstBy(new SortKey(value, true, true))));
+    }
+
+    private static Plan.Arrangement firstBy(SortKey key) {
+        return new Plan.Arrangement(
+                List.of(), List.of(key), new Expr.Constant(1L, SqlType.INT8), Plan.Arrangement.NONE.offset());
     }
 
     /** The value for any row that a correlated subquery may pick. An aggregate counts as one of the values that it takes. */
@@ -124,11 +208,7 @@ public final class LowerBounds {
         if (all.isCorrelated() || value.contains(Aggregate.class::isInstance)) {
             throw unchecked();
         }
-        var first = new Plan.Arrangement(
-                List.of(),
-                List.of(SortKey.ascending(whole)),
-                new Expr.Constant(1L, SqlType.INT8),
-                Plan.Arrangement.NONE.offset());
+        Plan.Arrangement first = firstBy(SortKey.ascending(whole));
         return Optional.of(new Plan.Select(all.commonTables(), rows, conditions, all.outputs(), first));
     }
 

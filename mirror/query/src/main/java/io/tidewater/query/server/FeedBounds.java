@@ -35,7 +35,10 @@ final class FeedBounds {
                         subquery -> valueOf(subquery, query, run))
                 .map(settled -> query.with(plan.derived(settled)))
                 .orElse(query);
-        LowerBounds.in(result.plan().translation().plan(), (table, column) -> ordersEntries(plan, table, column))
+        LowerBounds.in(
+                        result.plan().translation().plan(),
+                        (table, column) -> ordersEntries(plan, table, column),
+                        (table, column) -> query.scope().snapshot().lostStarts(idOf(plan, table), column.id()))
                 .forEach(bound -> check(bound, query, run));
         return result;
     }
@@ -43,12 +46,14 @@ final class FeedBounds {
     /** Plans a scan that begins at the bound's least value, which fails if entries are missing there. */
     private static void check(LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
         if (valueOf(bound.least(), query, run).map(Expr::constant).orElse(null) instanceof Long least) {
-            int table = requireNonNull(query.plan().namespace().mirrored(bound.table()))
-                    .schema()
-                    .id();
+            int table = idOf(query.plan(), bound.table());
             Filter from = Filter.above(bound.columnId(), new Value.OfLong(least), bound.inclusive());
             var _ = query.scope().snapshot().plan(new ScanRequest(table, true, List.of(), from, null, List.of()));
         }
+    }
+
+    private static int idOf(QueryPlan plan, Relation.Table table) {
+        return requireNonNull(plan.namespace().mirrored(table)).schema().id();
     }
 
     private static boolean ordersEntries(QueryPlan plan, Relation.Table table, Relation.Attribute column) {

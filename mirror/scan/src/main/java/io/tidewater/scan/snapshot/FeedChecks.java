@@ -1,5 +1,6 @@
 package io.tidewater.scan.snapshot;
 
+import com.google.common.collect.Range;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ScanRequest;
@@ -22,6 +23,7 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Exactness;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.vector.LongVector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -54,6 +56,20 @@ final class FeedChecks {
                     "position %d is not in the history of \"%s\": it may have been lost in a restore. Read the table again, and go on from that read's position"
                             .formatted(position, table.name()));
         }
+    }
+
+    /** See {@link Snapshot#lostStarts}. */
+    static List<Range<Long>> lostStarts(Feed feed, SkippedPositions skipped, int columnId) {
+        Commit missing = feed.past().lastMissing();
+        List<Range<Long>> lost = new ArrayList<>();
+        if (columnId == ChangeColumns.COMMIT_TIME.id()) {
+            return missing.timeMicros() > 0 ? List.of(Range.openClosed(0L, missing.timeMicros())) : lost;
+        } else if (missing.position().value() > 0) {
+            lost.add(Range.openClosed(
+                    missing.timeMicros() == 0 ? 1L : -1L, missing.position().value()));
+        }
+        skipped.skips().forEach(skip -> lost.add(Range.openClosed(skip.after() + 1, skip.through() + 1)));
+        return lost;
     }
 
     /** The greatest value below all that pass, or {@link #OPEN}. */

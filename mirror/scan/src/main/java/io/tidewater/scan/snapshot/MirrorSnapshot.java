@@ -2,6 +2,7 @@ package io.tidewater.scan.snapshot;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
@@ -369,6 +370,11 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
                         places.build().boxed(),
                         (part, place) -> ((Part.Feed) part).with(descents.apply(place)))
                 .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    @Override
+    public List<Range<Long>> lostStarts(int tableId, int columnId) {
+        return FeedChecks.lostStarts(feed(tableId).start(), SkippedPositions.of(database()), columnId);
     }
 
     /** The oldest files of a feed may hold a few changes whose neighbours have expired. */

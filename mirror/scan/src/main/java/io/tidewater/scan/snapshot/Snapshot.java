@@ -1,5 +1,6 @@
 package io.tidewater.scan.snapshot;
 
+import com.google.common.collect.Range;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -55,6 +56,14 @@ public interface Snapshot {
     /** What this node holds of the tenants that a column names. */
     default Tenants tenants(int tableId, int columnId) {
         return Tenants.NONE;
+    }
+
+    /**
+     * For the position or the commit time of a table's feed, the least values of the reads that would miss entries. Each range is
+     * open below and closed above.
+     */
+    default List<Range<Long>> lostStarts(int tableId, int columnId) {
+        return List.of();
     }
 
     /** The split that yields the rows which pass a request's filter. Planning it reads nothing but a feed's pages. */

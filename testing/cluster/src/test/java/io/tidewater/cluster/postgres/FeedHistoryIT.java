@@ -145,6 +145,16 @@ class FeedHistoryIT {
                 "SELECT id FROM FEED WHERE _position >= (SELECT max(last) READER) + 1",
                 "SELECT id FROM FEED WHERE (_position, _sequence) > ((SELECT last + 1 READER), 0)",
                 "SELECT id FROM FEED JOIN readers ON _position > last WHERE name = '%s'",
+                "SELECT id FROM FEED WHERE _position - 1 >= (SELECT last READER)",
+                "SELECT id FROM FEED JOIN readers ON last - _position < 0 WHERE name = '%s'",
+                "SELECT id FROM FEED WHERE now() - _commit_time < (SELECT now() - at READER)",
+                "SELECT id FROM FEED WHERE extract(epoch FROM _commit_time) > (SELECT extract(epoch FROM at) READER)",
+                "SELECT id FROM FEED WHERE (_position > (SELECT last READER)) IS TRUE",
+                "SELECT id FROM (SELECT 2 * _position p, id FROM FEED GROUP BY 1, 2) f WHERE p > (SELECT 2 * last READER)",
+                "SELECT id FROM FEED WHERE _position IN (SELECT last + n FROM (SELECT last READER) r, generate_series(1, 900000) n)",
+                "SELECT id FROM FEED WHERE _position > ANY (SELECT last READER)",
+                "SELECT id FROM FEED WHERE _position > ANY (ARRAY(SELECT last READER))",
+                "SELECT id FROM FEED WHERE _position > ALL (SELECT (SELECT last READER) UNION ALL SELECT 1)",
                 "SELECT id FROM readers LEFT JOIN FEED ON at < _commit_time WHERE name = '%s'",
                 "SELECT id FROM FEED, (SELECT last READER) r WHERE NOT _position <= last",
                 "WITH r AS MATERIALIZED (SELECT last READER) SELECT id FROM r, FEED WHERE (_position, _sequence) > (last + 1, 0)",
@@ -167,6 +177,15 @@ class FeedHistoryIT {
         String inserts = "SELECT id FROM \"jobs$changes\" f WHERE _op = 'insert' AND _position ";
         assertThat(read("live", inserts + "> %d::float8".formatted(behind))).containsExactly(MISSED);
         assertThat(read("live", inserts + "> %d::float8".formatted(current))).containsExactly("9");
+        for (String form : List.of("+ 1 > %d", "+ 1 = %d", "+ 1 IN (%d, 7)", "= ANY (ARRAY(SELECT %d FROM readers))")) {
+            assertThat(read("live", inserts + form.formatted(behind))).as(form).containsExactly(MISSED);
+        }
+        for (String form : List.of(
+                "- 9000000 < %d",
+                "NOT IN (SELECT %d FROM readers)", "> %d AND extract(year FROM _commit_time) > 2000")) {
+            assertThat(read("live", inserts + form.formatted(current))).as(form).containsExactly("9");
+        }
+
         assertThat(read("live", inserts + "= (SELECT max(_position) FROM \"jobs$changes\" WHERE id = f.id)"))
                 .containsExactly("9");
     }
