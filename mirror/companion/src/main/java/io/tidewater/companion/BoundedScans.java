@@ -6,6 +6,7 @@ import io.tidewater.companion.schema.Excerpt;
 import io.tidewater.companion.server.Scans;
 import io.tidewater.dialect.collation.Aspect;
 import io.tidewater.dialect.collation.Collation;
+import io.tidewater.dialect.collation.Collations;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.nio.ByteBuffer;
@@ -61,9 +62,22 @@ final class BoundedScans implements Scans {
                             "a statement that needs the companion may read %d rows".formatted(maxRows))
                     .withHint(
                             "Compare columns with values, so that the mirror leaves rows out. EXPLAIN shows what it is asked for. Or raise the setting companion.rows.");
-        } else if (partlyProven.isEmpty()) {
-            return;
+        } else if (checksCharacters()) {
+            admitCells(row);
         }
+    }
+
+    boolean checksCharacters() {
+        return !partlyProven.isEmpty();
+    }
+
+    /** Whether it does so for a collation that other statements need not use. */
+    boolean checksBeyondDefault() {
+        return partlyProven.stream()
+                .anyMatch(it -> !it.equals(asker.schema().catalog().collations().get(Collations.DEFAULT)));
+    }
+
+    void admitCells(ByteBuffer row) {
         for (int cells = row.getShort(); cells > 0; cells--) {
             int length = Math.max(row.getInt(), 0);
             admit(new String(row.array(), row.arrayOffset() + row.position(), length, UTF_8));

@@ -22,6 +22,7 @@ import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Result;
 import java.time.Duration;
@@ -76,6 +77,10 @@ public final class CompanionSession implements AutoCloseable {
         return !lease.names().isEmpty();
     }
 
+    public boolean isTemporary(String relation) {
+        return lease.names().contains(relation);
+    }
+
     public TemporaryUse useIn(SqlText text) {
         return new TemporaryUse(text, lease.names());
     }
@@ -117,6 +122,9 @@ public final class CompanionSession implements AutoCloseable {
                 Spool spool = companion.newSpool();
                 spools.add(spool);
                 parameters.stream().filter(Objects::nonNull).forEach(scans::admit);
+                if (scans.checksBeyondDefault() && hasTemporaryTables()) {
+                    checkTemporaryRows(workspace, scans);
+                }
                 long[] rows = {0};
                 Reply reply = workspace
                         .link()
@@ -129,6 +137,9 @@ public final class CompanionSession implements AutoCloseable {
                                     rows[0]++;
                                 },
                                 input == null ? null : input.read());
+                if (input != null && scans.checksCharacters()) {
+                    checkTemporaryRows(workspace, scans);
+                }
                 reply.notices()
                         .forEach(notice -> asker.client()
                                 .notice(
@@ -152,6 +163,20 @@ public final class CompanionSession implements AutoCloseable {
             return outcome;
         } finally {
             spools.forEach(Spool::close);
+        }
+    }
+
+    /** Only PostgreSQL reads the data of a COPY, and a write is checked only for the collations that it uses itself. */
+    private static void checkTemporaryRows(Workspace workspace, BoundedScans scans) {
+        for (String table : workspace.link().column("SELECT %s.temporary_tables()".formatted(ObjectName.OWN_SCHEMA))) {
+            var _ = workspace
+                    .link()
+                    .execute(
+                            "TABLE ONLY pg_temp." + Quoting.identifier(table),
+                            List.of(),
+                            List.of(),
+                            scans::admitCells,
+                            null);
         }
     }
 

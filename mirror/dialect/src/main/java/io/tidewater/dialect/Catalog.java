@@ -34,6 +34,14 @@ public interface Catalog {
     /** The same for its schema, if a statement or a quoted body spells that out. */
     default void requireSchemaOf(long function, String schema, Actor caller) {}
 
+    /** Whether a search path finds the function for this caller. */
+    default boolean mayUseSchemaOf(long function, Actor caller) {
+        return true;
+    }
+
+    /** Throws if the source has revoked the caller's {@code EXECUTE} on a built-in function, or an operator's, of this name. */
+    default void requireBuiltIn(String name, Actor caller) {}
+
     /** As whom a {@code SECURITY DEFINER} function runs. */
     default Actor ownerOfFunction(long function) {
         return Actor.SESSION;

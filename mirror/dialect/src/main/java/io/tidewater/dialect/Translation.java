@@ -7,6 +7,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.Function;
  * @param plan what the SQL was written from
  * @param narrowed the same plan, with the conditions that its scans test moved into them
  * @param guarded the relations that its reader needs grants on, which leaves out most that only a view reads
+ * @param hideable the names in functions' bodies that would mean a temporary table, if the session had one
  * @param hidesRows whether its scans read rows that its reader may learn nothing of, not even their number
  * @param isVolatile whether two runs on the same rows with the same binding may differ
  */
@@ -26,6 +28,7 @@ public record Translation(
         List<ResultColumn> columns,
         List<ScanPlan> scans,
         List<Relation> guarded,
+        Set<String> hideable,
         boolean hidesRows,
         AccessBasis accessBasis,
         boolean isVolatile,

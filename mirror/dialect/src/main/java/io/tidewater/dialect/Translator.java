@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,7 @@ public final class Translator {
                     query.parameterTypes(),
                     query.columns(),
                     query.guarded(),
+                    query.hideable(),
                     !Barrier.allIn(query.plan()).isEmpty(),
                     query.accessBasis(),
                     request.catalog()::appliesFilters,
@@ -156,6 +158,7 @@ public final class Translator {
                 from.parameterTypes(),
                 from.columns(),
                 from.guarded(),
+                from.hideable(),
                 from.hidesRows(),
                 from.accessBasis(),
                 appliesFilters,
@@ -175,6 +178,7 @@ public final class Translator {
                         from.parameterTypes(),
                         from.columns(),
                         from.guarded(),
+                        from.hideable(),
                         from.hidesRows(),
                         from.accessBasis(),
                         appliesFilters,
@@ -187,6 +191,7 @@ public final class Translator {
             List<SqlType> parameterTypes,
             List<ResultColumn> columns,
             List<Relation> guarded,
+            Set<String> hideable,
             boolean hidesRows,
             AccessBasis accessBasis,
             Predicate<Relation.Table> appliesFilters,
@@ -213,6 +218,7 @@ public final class Translator {
                 columns,
                 scanPlans,
                 guarded,
+                hideable,
                 hidesRows,
                 accessBasis,
                 written.isVolatile(),

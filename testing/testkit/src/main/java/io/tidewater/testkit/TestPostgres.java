@@ -38,8 +38,13 @@ public final class TestPostgres implements AutoCloseable {
 
     /** @param version 15 or 18 */
     public static TestPostgres start(int version, String... settings) {
-        var server = new TestPostgres(
-                version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version));
+        return start(
+                version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version),
+                settings);
+    }
+
+    public static TestPostgres start(Path programs, String... settings) {
+        var server = new TestPostgres(programs);
         server.runAsOwner(
                 "initdb", "-D", server.data(), "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
         server.configure(

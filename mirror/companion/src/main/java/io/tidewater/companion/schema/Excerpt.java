@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.pgsql.PgException;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -142,8 +144,9 @@ public final class Excerpt {
         if (!isAsAtSource(extension)) {
             throw new Declined(
                     extension.equals(Equipment.BUILT_IN)
-                            ? "the source has altered or hidden a built-in configuration or dictionary of text search"
-                            : "the source's extension %s has another version or dictionary".formatted(extension));
+                            ? "the source has altered or hidden a built-in configuration or dictionary of text search, or has other stop words"
+                            : "the source's extension %s has another version, dictionary or file of rules"
+                                    .formatted(extension));
         }
     }
 
@@ -251,6 +254,7 @@ public final class Excerpt {
     Set<ObjectName> read(SqlText text, Catalog under) {
         texts.add(text);
         catalogs.putIfAbsent(under.searchedSchemas(), under);
+        checkBuiltIns(text);
         Set<ObjectName> found = new HashSet<>();
         List<String> path = under.searchedSchemas();
         text.words().forEach(index -> {
@@ -287,6 +291,14 @@ public final class Excerpt {
             }
         });
         return found;
+    }
+
+    private void checkBuiltIns(SqlText text) {
+        IntStream.range(0, text.tokens().size())
+                .filter(index -> text.at(index).kind() == Token.Kind.SYMBOL
+                        || text.isCall(index)
+                        || text.at(index - 1).isSymbol("."))
+                .forEach(index -> source.catalog().requireBuiltIn(text.at(index).text(), Actor.SESSION));
     }
 
     /** The same for the body of a function of the source. */

@@ -144,6 +144,13 @@ SET
   SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema()
 $$;
 
+CREATE FUNCTION temporary_tables () RETURNS SETOF name LANGUAGE sql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+  SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'
+$$;
+
 CREATE FUNCTION copied_columns (name name) RETURNS SETOF name LANGUAGE sql SECURITY DEFINER
 SET
   search_path = pg_catalog,

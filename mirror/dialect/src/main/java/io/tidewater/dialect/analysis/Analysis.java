@@ -53,6 +53,7 @@ public final class Analysis {
             List<ResultColumn> columns,
             List<SqlType> parameterTypes,
             List<Relation> guarded,
+            Set<String> hideable,
             AccessBasis accessBasis,
             List<Relation.Mention> mentions) {}
 
@@ -133,6 +134,7 @@ public final class Analysis {
                 columns,
                 analysis.parameters.resolved(),
                 analysis.views.guarded(),
+                analysis.bodies.hideable(),
                 new AccessBasis(analysis.policies.haveReadTables(), analysis.readers.loans()),
                 analysis.ownViews.mentions());
     }

@@ -34,6 +34,13 @@ final class DefinerArguments extends PlanMapper {
         return call.arguments().stream().anyMatch(DefinerArguments::canFail);
     }
 
+    /** The call, with each argument that can fail marked for {@link SkippedCalls}. */
+    static Invocation marked(Invocation call) {
+        return call.with(call.arguments().stream()
+                .map(argument -> canFail(argument) ? SkippedCalls.argument(argument) : argument)
+                .toList());
+    }
+
     /** The call's value, behind a test that never holds but computes each argument that can fail. */
     static Expr afterArguments(Invocation call, Expr value) {
         List<Expr> never = call.arguments().stream()
@@ -43,7 +50,7 @@ final class DefinerArguments extends PlanMapper {
                 .toList();
         return never.isEmpty() || !value.contains(Expr.Subquery.class::isInstance)
                 ? value
-                : Core.when(Core.or(never), Expr.nothing(value.type()), value);
+                : SkippedCalls.call(Core.when(Core.or(never), Expr.nothing(value.type()), value), call.arguments());
     }
 
     /** @param body with the arguments of the {@link #settled} call in it */
@@ -94,7 +101,7 @@ final class DefinerArguments extends PlanMapper {
                 && parts.getFirst().children().equals(List.of(Core.isNull(parts.getLast())));
     }
 
-    private static boolean canFail(Expr argument) {
+    static boolean canFail(Expr argument) {
         return canFail(argument, false);
     }
 

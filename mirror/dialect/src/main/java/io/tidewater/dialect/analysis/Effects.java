@@ -7,6 +7,7 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -15,6 +16,7 @@ import java.util.List;
  */
 final class Effects {
     private final List<Expr.Hosted> calls = new ArrayList<>();
+    private final List<Expr.Hosted> settingReads = new ArrayList<>();
     private boolean readsClock;
 
     void noteClock() {
@@ -26,6 +28,9 @@ final class Effects {
             throw PgException.unsupported("pg_sleep after clock_timestamp() in one statement");
         } else if (!call.sleeps() && CatalogFunction.ACTING.contains(call.function())) {
             calls.add(call);
+        } else if (call.function().equals("current_setting")
+                || CatalogFunction.CURRENT_USER.contains(call.function())) {
+            settingReads.add(call);
         }
     }
 
@@ -44,6 +49,42 @@ final class Effects {
                         .withHint("Call it in the select list of a statement of its own.");
             }
         }
+        for (Expr.Hosted read : settingReads) {
+            List<Expr.Hosted> changes =
+                    calls.stream().filter(call -> mayChange(call, read)).toList();
+            if (!changes.isEmpty() && !(oneRow && isInOrder(read, changes, result.values()))) {
+                throw PgException.unsupported("changing a setting that this statement or a policy also reads")
+                        .withHint("Call set_config in a statement of its own.");
+            }
+        }
+    }
+
+    private static boolean mayChange(Expr.Hosted call, Expr.Hosted read) {
+        Object wanted = read.arguments().isEmpty()
+                ? "role"
+                : read.arguments().getFirst().constant();
+        return call.function().equals("set_config")
+                && !(wanted instanceof String name
+                        && call.arguments().getFirst().constant() instanceof String changed
+                        && !name.equalsIgnoreCase(changed));
+    }
+
+    /** Equal reads are computed once, so all must lie in the arguments of the only change, or all in columns after the last. */
+    private boolean isInOrder(Expr.Hosted read, List<Expr.Hosted> changes, List<Expr> columns) {
+        List<Expr> later = columns.reversed().stream()
+                .takeWhile(column -> !column.contains(changes::contains))
+                .toList();
+        long reads = Math.max(uses(read, columns), Collections.frequency(settingReads, read));
+        return columns.stream().noneMatch(column -> column.contains(Expr.Subquery.class::isInstance))
+                && (uses(read, later) == reads || (changes.size() == 1 && uses(read, changes) == reads));
+    }
+
+    private static long uses(Expr part, List<? extends Expr> values) {
+        return values.stream()
+                .flatMap(value -> value.parts().stream())
+                .mapToLong(each ->
+                        each.equals(part) ? 1 : each instanceof Expr.Hosted call ? uses(part, call.arguments()) : 0)
+                .sum();
     }
 
     private static boolean alwaysComputes(Expr value, Expr part) {

@@ -436,8 +436,11 @@ final class ExpressionAnalyzer {
         return scope.arguments() == null && !analysis.views.isInside();
     }
 
-    /** See {@link Rivals}. A view records the routines that it uses. */
+    /** Throws if the built-in routine is revoked, or has {@link Rivals}. A view records the routines that it uses. */
     void checkRivals(String name, List<Expr> arguments, boolean builtIn) {
+        if (scope.arguments() == null) {
+            analysis.catalog.requireBuiltIn(name, analysis.readers.caller());
+        }
         if (followsPath()) {
             Rivals.checkCall(functions, name, arguments, builtIn);
         }

@@ -113,6 +113,9 @@ final class FromAnalyzer {
                             it.now().schema(), it.now().name()),
                     () -> analysis.catalog.requireGrant(source.schema(), source.name()));
         }
+        if (bound.isEmpty() && source.schema() == null) {
+            analysis.bodies.noteSearch(source.name());
+        }
         Optional<Relation.Partition> partition = bound.isPresent()
                 ? Optional.empty()
                 : analysis.catalog.partition(source.schema(), source.name(), analysis.readers.reader());

@@ -3,6 +3,7 @@ package io.tidewater.dialect.analysis;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.function.ConventionRules;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Parser;
@@ -12,6 +13,9 @@ import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -27,6 +31,7 @@ final class FunctionBodies {
 
     private final Analysis analysis;
     private final Deque<Open> open = new ArrayDeque<>();
+    private final Set<String> hideable = new HashSet<>();
 
     FunctionBodies(Analysis analysis) {
         this.analysis = analysis;
@@ -34,6 +39,22 @@ final class FunctionBodies {
 
     boolean isInside() {
         return !open.isEmpty();
+    }
+
+    /** Notes a bare name. PostgreSQL looks among temporary tables first, unless the path gives them another place. */
+    void noteSearch(String name) {
+        List<String> path = analysis.catalog.searchedSchemas();
+        if (isInside()
+                && path.subList(0, Math.max(0, path.indexOf("pg_temp"))).stream()
+                        .noneMatch(schema ->
+                                analysis.catalog.relation(schema, name).isPresent())) {
+            hideable.add(name);
+        }
+    }
+
+    /** See {@link Translation#hideable}. */
+    Set<String> hideable() {
+        return Set.copyOf(hideable);
     }
 
     void checkRead(Relation relation) {

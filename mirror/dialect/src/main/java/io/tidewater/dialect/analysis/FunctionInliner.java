@@ -75,7 +75,8 @@ final class FunctionInliner {
     private Expr inline(ExpressionAnalyzer site, Invocation written) {
         Invocation call = settled(written);
         var standIns = new StandIns(site, call);
-        Invocation plain = standIns.invocation();
+        Invocation plain =
+                computesArgumentsBeside(call) ? DefinerArguments.marked(standIns.invocation()) : standIns.invocation();
         Expr value = call.sql().returnsSet()
                 ? Core.unnest(afterArguments(plain, site.arrayOf(asValues(plain, set(plain)))))
                 : afterArguments(

@@ -64,7 +64,9 @@ final class PolicyAnalyzer {
                     .map(FunctionCatalog::ofPolicies)
                     .orElse(analysis.catalog);
             for (Expr condition : analysis.under(newest, () -> conditions(table, security.get(), columns))) {
-                rows = condition.equals(Core.TRUE) ? rows : Barrier.around(rows, Core.conjuncts(condition));
+                rows = condition.equals(Core.TRUE)
+                        ? rows
+                        : Barrier.around(rows, Core.conjuncts(SkippedCalls.guarded(condition)));
             }
             return new Input(rows, stored.names(), stored.order(), stored.sequence());
         } catch (PgException e) {

@@ -153,6 +153,8 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
         return Optional.of(Stream.concat(
                         named.stream()
                                 .filter(own -> path.contains(own.namespace()))
+                                .filter(own -> schema != null
+                                        || analysis.catalog.mayUseSchemaOf(own.oid(), analysis.readers.caller()))
                                 .map(own -> new Candidate(
                                         Optional.of(own), own.signature(), path.indexOf(own.namespace()))),
                         builtIns(named.getFirst(), path.indexOf(PG_CATALOG)))

@@ -13,6 +13,7 @@ import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Texts;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.LiteralRules;
 import io.tidewater.pgsql.lexer.NameLength;
@@ -159,7 +160,20 @@ final class SystemFunctions {
                         "coalesce((SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1::oid), \"#print_id\"($1::oid))");
         table.scalar("#print_id(oid)").as("CASE WHEN $1 = 0 THEN '-' ELSE $1::text END");
         table.scalar("to_regtype(text)").as("""
-        coalesce("#type_id"($1), ("#user_types"() ->> "#user_type_name"($1))::oid)::regtype""");
+        coalesce("#type_id"($1), "#user_type_id"("#user_types"(), "#user_type_name"($1)))::regtype""");
+        table.scalar("#user_type_id(json, text)").as("\"#open_id\"(coalesce($1 ->> \"#qualifier\"($2), $1 ->> $2))");
+        table.scalar("#qualifier(text) text").java((String name) -> {
+            String schema = TypeName.parse(name).schema();
+            return schema == null ? null : Quoting.identifierIfNeeded(schema) + ".";
+        });
+        table.scalar("#open_id(text) oid").java((String found) -> {
+            if (found.endsWith(".")) {
+                throw new PgException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied for schema " + found.substring(0, found.length() - 1));
+            }
+            return Long.valueOf(found);
+        });
         table.scalar("#type_id(text) oid").java((String name) -> {
             TypeName parsed = TypeName.parse(name);
             return SqlTypes.find(parsed)

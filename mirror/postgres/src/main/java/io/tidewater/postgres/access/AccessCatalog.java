@@ -30,6 +30,7 @@ record AccessCatalog(
         SourceAccess.Settings settings,
         Map<Long, SourceAccess.Schema> schemas,
         Map<Long, SourceAccess.Function> functions,
+        Map<Long, SourceAccess.BuiltIn> builtIns,
         Map<Long, RelationAccess> relations,
         Map<Long, PolicyRow> policies) {
 
@@ -45,6 +46,10 @@ record AccessCatalog(
             pg_proc WHERE oid >= 16384 AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
               AND pronamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)')""";
 
+    private static final String REVOKED_BUILT_INS = """
+            pg_proc p WHERE oid < 16384 AND proacl IS NOT NULL AND NOT has_function_privilege('public', oid, 'EXECUTE')
+              AND oid NOT IN (SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass)""";
+
     private static final String HAS_EXPIRED = "rolvaliduntil < now() IS TRUE";
 
     private static final String ROLES_DIGEST = digestOf("""
@@ -52,12 +57,14 @@ record AccessCatalog(
             UNION ALL SELECT m::text FROM pg_auth_members m UNION ALL SELECT s::text FROM pg_db_role_setting s
             UNION ALL SELECT (datdba, datacl)::text FROM %s d""".formatted(HAS_EXPIRED, THIS_DATABASE));
 
-    private static final String OBJECTS_DIGEST = digestOf("""
+    private static final String OBJECTS_DIGEST =
+            digestOf("""
             SELECT (oid, nspname, nspowner, nspacl)::text FROM %s
             UNION ALL SELECT (oid, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
             UNION ALL SELECT (attrelid, attnum, attacl, attisdropped)::text FROM pg_attribute WHERE attacl IS NOT NULL
             UNION ALL SELECT (oid, pronamespace, proowner, proacl)::text FROM %s
-            UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS));
+            UNION ALL SELECT (oid, proacl)::text FROM %s
+            UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS, REVOKED_BUILT_INS));
 
     /** Those for this database come last, and so beat those for all. */
     private static final String SETTINGS_OF = """
@@ -90,6 +97,10 @@ record AccessCatalog(
             SELECT oid::bigint, json_build_object('schema', pronamespace::bigint, 'owner', proowner::bigint,
               'callers', @mirror@.grantees(coalesce(proacl, acldefault('f', proowner)), 'EXECUTE')) FROM\s""" + OWN_FUNCTIONS;
 
+    private static final String BUILT_INS = """
+            SELECT oid::bigint, json_build_object('names', proname || ARRAY(SELECT oprname FROM pg_operator WHERE oprcode = p.oid ORDER BY 1),
+              'callers', @mirror@.grantees(proacl, 'EXECUTE')) FROM\s""" + REVOKED_BUILT_INS;
+
     private static final String RELATIONS = """
             WITH columns AS MATERIALIZED (
               SELECT attrelid, json_object_agg(attnum, readers ORDER BY attnum) AS readers
@@ -119,6 +130,7 @@ record AccessCatalog(
                         .getFirst(),
                 byOid(link, SCHEMAS, SourceAccess.Schema.class),
                 byOid(link, FUNCTIONS, SourceAccess.Function.class),
+                byOid(link, BUILT_INS, SourceAccess.BuiltIn.class),
                 byOid(link, RELATIONS, RelationAccess.class),
                 byOid(link, POLICIES, PolicyRow.class));
         link.run("COMMIT");

@@ -144,6 +144,7 @@ public final class AccessWatch {
         catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(whole(role))));
         catalog.schemas().forEach((oid, schema) -> entries.put(Kind.SCHEMA.entry(oid), Json.text(schema)));
         catalog.functions().forEach((oid, function) -> entries.put(Kind.FUNCTION.entry(oid), Json.text(function)));
+        catalog.builtIns().forEach((oid, builtIn) -> entries.put(Kind.BUILT_IN.entry(oid), Json.text(builtIn)));
         catalog.relations()
                 .forEach((oid, relation) ->
                         entries.put(Kind.RELATION.entry(oid), Json.text(whole(oid, relation, byTable.get(oid)))));

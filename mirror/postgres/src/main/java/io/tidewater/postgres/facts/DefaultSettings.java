@@ -71,6 +71,7 @@ final class DefaultSettings implements Fact {
 
     private final SourceUrl url;
     private final Fact equipped = new PolledFact(Equipment.TOPIC, Equipment.QUERY);
+    private final Fact equippedWithFiles = new PolledFact(Equipment.TOPIC, Equipment.QUERY_WITH_FILES);
     private @Nullable Version version;
     private Attributes defaults = Attributes.NONE;
 
@@ -87,7 +88,8 @@ final class DefaultSettings implements Fact {
     public Attributes read(SourceConnection link) {
         List<Assignment> overrides =
                 link.query(OVERRIDES, row -> new Assignment(row.getString(1), row.getString(2), row.getString(3)));
-        Attributes equipment = equipped.read(link);
+        Attributes equipment =
+                (link.one(Equipment.READS_FILES, row -> row.getBoolean(1)) ? equippedWithFiles : equipped).read(link);
         Version now = link.one(
                 """
                 SELECT session_user, pg_conf_load_time()::text, has_table_privilege('pg_file_settings', 'SELECT')

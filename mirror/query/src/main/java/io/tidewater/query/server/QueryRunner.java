@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
+import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Execution;
@@ -29,6 +30,7 @@ import io.tidewater.query.server.PreparedQuery.Reading;
 import io.tidewater.query.server.SessionConventions.Meaning;
 import io.tidewater.query.server.Translations.Translated;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.SourceIdentifiers;
 import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
@@ -47,6 +49,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,7 @@ final class QueryRunner implements AutoCloseable {
     private final Client client;
     private final SessionReads reads;
     private final SessionViews views;
+    private final Predicate<String> isTemporary;
     private final SessionConventions conventions;
     private final DescriptionGate description;
     private final SessionRights rights;
@@ -86,7 +90,8 @@ final class QueryRunner implements AutoCloseable {
     private long transactions;
     private @Nullable Context context;
 
-    QueryRunner(Shared shared, Client client, SessionReads reads, SessionViews views) {
+    QueryRunner(Shared shared, Client client, SessionReads reads, SessionViews views, Predicate<String> isTemporary) {
+        this.isTemporary = isTemporary;
         this.views = views;
         this.shared = shared;
         this.client = client;
@@ -123,6 +128,17 @@ final class QueryRunner implements AutoCloseable {
 
     void settleDefaults() {
         follow(described(reads.latest()));
+    }
+
+    /** For a call that takes no read. */
+    void requireBuiltIn(String name) {
+        if (rights.access(Optional.empty())
+                .filter(it -> !it.revokedBuiltIns(name).isEmpty())
+                .isPresent()) {
+            RelationNamespace.EMPTY
+                    .catalog(client.database(), SearchPath.EMPTY, rights.at(Optional.empty()), true)
+                    .requireBuiltIn(name, Actor.SESSION);
+        }
     }
 
     SourceServer sourceServer() {
@@ -448,6 +464,11 @@ final class QueryRunner implements AutoCloseable {
     private Rights authorize(QueryPlan plan) {
         Rights held = conventions.meaning().rights();
         plan.require(held);
+        for (String name : plan.translation().hideable()) {
+            if (isTemporary.test(name)) {
+                throw PgException.unsupported("reading the temporary table " + name + " in this function");
+            }
+        }
         return held;
     }
 

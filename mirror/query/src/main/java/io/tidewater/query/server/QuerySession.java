@@ -65,8 +65,8 @@ final class QuerySession implements Session {
                 shared.context().environment(),
                 shared.context().get(Settings.TABLES_RETENTION));
         views = new SessionViews(shared.users(), reads);
-        runner = new QueryRunner(shared, client, reads, views);
         companion = new CompanionSession(shared.companion());
+        runner = new QueryRunner(shared, client, reads, views, companion::isTemporary);
         companionStatements = new CompanionStatements(shared, client, reads, runner, cursors, companion);
         routing = new CompanionRouting(
                 shared.companion().isOn(),
@@ -77,7 +77,13 @@ final class QuerySession implements Session {
 
     @Override
     public Statement prepare(String sql, List<PgType> declaredTypes) {
-        return SettingCalls.prepare(sql, declaredTypes, client.settings(), runner::settleDefaults, reads::pin)
+        return SettingCalls.prepare(
+                        sql,
+                        declaredTypes,
+                        client.settings(),
+                        runner::settleDefaults,
+                        runner::requireBuiltIn,
+                        reads::pin)
                 .orElseGet(() -> routing.prepare(sql, declaredTypes, () -> prepareCommand(sql, declaredTypes)));
     }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class SettingCalls implements Statement {
 
     private final SessionSettings settings;
     private final Runnable settleDefaults;
+    private final Consumer<String> requireBuiltIn;
     private final Runnable fixPosition;
     private final List<Item> items;
     private final List<Field> fields;
@@ -51,11 +53,13 @@ final class SettingCalls implements Statement {
     private SettingCalls(
             SessionSettings settings,
             Runnable settleDefaults,
+            Consumer<String> requireBuiltIn,
             Runnable fixPosition,
             List<Item> items,
             List<PgType> parameterTypes) {
         this.settings = settings;
         this.settleDefaults = settleDefaults;
+        this.requireBuiltIn = requireBuiltIn;
         this.fixPosition = fixPosition;
         this.items = items;
         fields = List.copyOf(Lists.transform(items, Item::field));
@@ -71,6 +75,7 @@ final class SettingCalls implements Statement {
             List<PgType> declaredTypes,
             SessionSettings settings,
             Runnable settleDefaults,
+            Consumer<String> requireBuiltIn,
             Runnable fixPosition) {
         var start = new Lexer(sql);
         if (!start.next().isKeyword("select")) {
@@ -83,8 +88,8 @@ final class SettingCalls implements Statement {
         var parser = new Parser(TokenCursor.of(sql), new ArrayList<>(declaredTypes));
         return parser.items()
                 .filter(_ -> !parser.types.contains(PgType.UNKNOWN))
-                .map(items ->
-                        new SettingCalls(settings, settleDefaults, fixPosition, items, List.copyOf(parser.types)));
+                .map(items -> new SettingCalls(
+                        settings, settleDefaults, requireBuiltIn, fixPosition, items, List.copyOf(parser.types)));
     }
 
     @Override
@@ -101,6 +106,7 @@ final class SettingCalls implements Statement {
     public Result execute(Values parameters) {
         List<@Nullable String> row = new ArrayList<>();
         for (Item item : items) {
+            requireBuiltIn.accept(item.call instanceof Call.SetConfig ? "set_config" : "current_setting");
             row.add(
                     switch (item.call) {
                         case Call.SetConfig call -> set(call, parameters);

@@ -449,8 +449,13 @@ public final class CatalogRows {
 
     /** See {@link TypeRows#directory}. */
     public String typeDirectory() {
+        // A grant here opens a table, with the names of its columns' types, whatever their schemas.
+        Set<String> closed = rights.grants().asSource() ? path.role().closedSchemas() : Set.of();
         return types.get()
-                .directory(type -> namespace.schemaOfType(type.name(), path).equals(Optional.of(type.schema())));
+                .directory(
+                        type -> !closed.contains(type.schema())
+                                && namespace.schemaOfType(type.name(), path).equals(Optional.of(type.schema())),
+                        closed);
     }
 
     private ViewDependencies viewDependencies() {

@@ -59,7 +59,7 @@ final class FunctionRows {
         boolean mayCall = rights.access()
                 .function(function.oid())
                 .map(known -> rights.role()
-                        .map(role -> role.mayExecute(known))
+                        .map(role -> role.isAmong(known.callers()))
                         .orElseGet(() -> known.callers().oids().contains(Grantees.PUBLIC)))
                 .orElseGet(() -> function.extension().isPresent());
         return mayCall

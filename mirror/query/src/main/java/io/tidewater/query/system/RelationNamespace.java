@@ -165,6 +165,16 @@ public final class RelationNamespace {
         }
 
         @Override
+        public boolean mayUseSchemaOf(long function, Actor caller) {
+            return guard().mayUseSchemaOf(function, caller);
+        }
+
+        @Override
+        public void requireBuiltIn(String name, Actor caller) {
+            guard().requireBuiltIn(name, caller);
+        }
+
+        @Override
         public Actor ownerOfFunction(long function) {
             return guard().ownerOfFunction(function);
         }

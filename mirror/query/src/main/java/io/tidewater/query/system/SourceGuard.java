@@ -60,37 +60,60 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
             return;
         }
         SourceAccess.Function known = function.orElseThrow(() -> Denials.unknown("who may call function " + name));
-        Optional<RoleRights> role =
-                caller instanceof Actor.Role other ? rights.access().role(other.oid()) : rights.role();
-        if (!role.map(it -> it.mayExecute(known))
-                .orElseGet(() -> known.callers().oids().contains(Grantees.PUBLIC))) {
+        if (!isAmong(known.callers(), caller)) {
             throw Denials.denied("function " + name);
         }
     }
 
-    /** Grants here take no notice of the source's schemas. */
+    /** The mirror's overloads are not PostgreSQL's, so one that is revoked closes all of its name. */
+    void requireBuiltIn(String name, Actor caller) {
+        if (!isOwner(caller)
+                && !rights.access().revokedBuiltIns(name).stream().allMatch(it -> isAmong(it.callers(), caller))) {
+            throw Denials.denied("function " + name);
+        }
+    }
+
     void requireSchemaOf(long oid, String schema, Actor caller) {
-        Optional<RoleRights> role = caller instanceof Actor.Role other
-                ? rights.access().role(other.oid())
-                : rights.role().filter(_ -> rights.grants().asSource());
-        if (role.flatMap(it -> rights.access().function(oid).filter(known -> !it.mayUseSchema(known.schema())))
-                .isPresent()) {
+        if (!mayUseSchemaOf(oid, caller)) {
             throw Denials.denied("schema " + schema);
         }
     }
 
+    /** No grant here covers a function, so the source's schemas hold for every user. */
+    boolean mayUseSchemaOf(long function, Actor caller) {
+        return isOwner(caller)
+                || rights.access().function(function).stream().allMatch(known -> mayUseSchema(known.schema(), caller));
+    }
+
+    private boolean mayUseSchema(long oid, Actor actor) {
+        SourceAccess.Schema schema = rights.access().schemas().get(oid);
+        return schema == null
+                || roleOf(actor).map(it -> it.mayUseSchema(oid)).orElseGet(() -> isAmong(schema.users(), actor));
+    }
+
+    private boolean isAmong(Grantees grantees, Actor actor) {
+        return roleOf(actor)
+                .map(it -> it.isAmong(grantees))
+                .orElseGet(() -> grantees.oids().contains(Grantees.PUBLIC));
+    }
+
+    private boolean isOwner(Actor actor) {
+        return rights.grants().owner() && actor.equals(Actor.SESSION);
+    }
+
+    private Optional<RoleRights> roleOf(Actor actor) {
+        return actor instanceof Actor.Role other ? rights.access().role(other.oid()) : rights.role();
+    }
+
     /** A user without a role may use the schemas that everybody may. */
     boolean mayUseSchema(String name, Actor actor) {
-        if ((rights.grants().owner() && actor.equals(Actor.SESSION))
-                || !rights.access().exists()) {
+        if (isOwner(actor) || !rights.access().exists()) {
             return true;
         }
-        Optional<RoleRights> role =
-                actor instanceof Actor.Role other ? rights.access().role(other.oid()) : rights.role();
+
         List<Boolean> verdicts = rights.access().schemas().entrySet().stream()
                 .filter(schema -> schema.getValue().name().equals(name))
-                .map(schema -> role.map(it -> it.mayUseSchema(schema.getKey()))
-                        .orElseGet(() -> schema.getValue().users().oids().contains(Grantees.PUBLIC)))
+                .map(schema -> mayUseSchema(schema.getKey(), actor))
                 .toList();
         if (verdicts.isEmpty()) {
             throw Denials.unknown("who may use schema " + name);

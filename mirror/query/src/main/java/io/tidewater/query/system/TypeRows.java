@@ -169,9 +169,11 @@ public final class TypeRows {
      * A JSON object that maps the ids of the source's types to their names as they print, and each name that finds one to its id.
      *
      * @param isVisible whether the search path finds the type of this name
+     * @param closedSchemas each maps, with a dot after it, to the same
      */
-    String directory(Predicate<QualifiedName> isVisible) {
+    String directory(Predicate<QualifiedName> isVisible, Set<String> closedSchemas) {
         Map<String, Object> both = new TreeMap<>();
+        closedSchemas.forEach(schema -> both.put(Quoting.identifierIfNeeded(schema) + ".", schema + "."));
         for (UserType type : identities()) {
             String full = name(type).printed();
             String shown = isVisible.test(name(type)) ? Quoting.identifierIfNeeded(type.typeName()) : full;

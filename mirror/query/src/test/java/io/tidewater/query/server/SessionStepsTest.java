@@ -65,6 +65,9 @@ class SessionStepsTest {
                 "SELECT set_config('a.b', 'new', false), current_setting('a.b') | SHOW a.b",
                 "SELECT set_config('TimeZone', 'Asia/Tokyo', false), timestamptz '2024-01-01Z'",
                 "SELECT set_config('a.b', NULL, false) | SHOW a.b",
+                "SELECT set_config('a.b', current_setting('a.b') || '+', false) | SHOW a.b",
+                "SELECT set_config('a.b', 'new', false), upper(current_setting('a.b')), current_setting('a.b')",
+                "SELECT current_setting('a.b'), set_config('a.c', 'new', false) FROM numbers",
                 "EXPLAIN SELECT set_config('a.b', 'new', false) | SHOW a.b",
                 "EXPLAIN ANALYZE SELECT set_config('a.b', 'new', false) | SHOW a.b",
                 "EXPLAIN SELECT pg_terminate_backend(pg_backend_pid()) | SELECT 1",
@@ -107,6 +110,11 @@ class SessionStepsTest {
                 "BEGIN | DECLARE c SCROLL" + FIVE + " | FETCH LAST c",
                 "SELECT CASE WHEN n > 5 THEN set_config('a.b', 'new', false) END FROM numbers",
                 "SELECT count(*) FROM (SELECT set_config('a.b', 'new', false)) s",
+                "SELECT set_config('a.b', 'new', false) FROM numbers WHERE current_setting('a.b') = 'old'",
+                "SELECT current_setting('a.b'), set_config('a.b', 'new', false) FROM numbers",
+                "SELECT current_setting('a.b'), set_config('a.c', 'new', false) FROM numbers | SELECT current_setting('a.b'), set_config('a.d', 'new', false) FROM numbers | SELECT current_setting('a.b'), set_config('a.e', 'new', false) FROM numbers | SELECT current_setting('a.b'), set_config('A.b', 'new', false) FROM numbers",
+                "SELECT upper(current_setting('a.b')), set_config('a.b', 'new', false), upper(current_setting('a.b'))",
+                "SELECT set_config('a.b', 'new', false), was FROM (SELECT current_setting('a.b') AS was OFFSET 0) s",
                 "SELECT pg_terminate_backend(pg_backend_pid()) FROM numbers WHERE n < 0"
             })
     void whatWouldGoOtherwiseIsRefused(String steps) throws SQLException {

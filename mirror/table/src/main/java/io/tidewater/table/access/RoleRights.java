@@ -83,10 +83,6 @@ public final class RoleRights {
                 .orElse(this);
     }
 
-    public boolean mayExecute(SourceAccess.Function function) {
-        return isAmong(function.callers());
-    }
-
     /** Whether it may read every column, present and future. */
     public boolean mayReadWhole(RelationAccess relation) {
         return isAmong(relation.readers()) || hasPrivilegesOf(READ_ALL_DATA);
@@ -113,7 +109,7 @@ public final class RoleRights {
                         .toList());
     }
 
-    private boolean isAmong(Grantees grantees) {
+    public boolean isAmong(Grantees grantees) {
         return role.superuser()
                 || grantees.oids().contains(Grantees.PUBLIC)
                 || inherited.stream().anyMatch(grantees.oids()::contains);

@@ -10,6 +10,7 @@ import io.tidewater.base.Json;
 import io.tidewater.table.schema.Attributes;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +32,8 @@ public final class SourceAccess {
         ROLE("role."),
         SCHEMA("schema."),
         RELATION("relation."),
-        FUNCTION("function.");
+        FUNCTION("function."),
+        BUILT_IN("built_in.");
 
         private final String prefix;
 
@@ -62,6 +64,13 @@ public final class SourceAccess {
     /** @param callers the roles with {@code EXECUTE} */
     public record Function(long schema, long owner, Grantees callers) {}
 
+    /**
+     * One of PostgreSQL's functions that everybody could call until that was revoked.
+     *
+     * @param names its own, and those of its operators
+     */
+    public record BuiltIn(List<String> names, Grantees callers) {}
+
     public record Settings(Map<String, String> values) {}
 
     private final Attributes entries;
@@ -72,6 +81,7 @@ public final class SourceAccess {
     private final Supplier<Map<Long, Role>> roles;
     private final Supplier<Map<String, Role>> rolesByName;
     private final Supplier<Map<Long, Schema>> schemas;
+    private final Supplier<Map<Long, BuiltIn>> builtIns;
     private final Map<Long, Optional<RelationAccess>> relations = new ConcurrentHashMap<>();
     private final Map<Long, RoleRights> rights = new ConcurrentHashMap<>();
 
@@ -86,6 +96,7 @@ public final class SourceAccess {
         roles = Suppliers.memoize(() -> all(Kind.ROLE, Role.class));
         rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(roles(), Role::name));
         schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));
+        builtIns = Suppliers.memoize(() -> all(Kind.BUILT_IN, BuiltIn.class));
     }
 
     public static SourceAccess of(Attributes database) {
@@ -124,7 +135,7 @@ public final class SourceAccess {
         return identity.isEmpty() || identity.equals(entries.get(IDENTITY)) ? this : rolesAlone.get();
     }
 
-    static Optional<String> identityIn(Attributes database) {
+    public static Optional<String> identityIn(Attributes database) {
         return database.get(TOPIC + "." + IDENTITY);
     }
 
@@ -161,6 +172,12 @@ public final class SourceAccess {
     /** A function in SQL. Empty if it is newer than the record, or was dropped long before. */
     public Optional<Function> function(long oid) {
         return parse(Kind.FUNCTION.entry(oid), Function.class);
+    }
+
+    public List<BuiltIn> revokedBuiltIns(String name) {
+        return builtIns.get().values().stream()
+                .filter(it -> it.names().contains(name))
+                .toList();
     }
 
     private RoleRights rightsOf(Role role) {

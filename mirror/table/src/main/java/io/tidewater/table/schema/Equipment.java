@@ -24,6 +24,19 @@ public record Equipment(Attributes items) {
               FROM objects JOIN brought USING (catalog, name) GROUP BY maker
             UNION ALL SELECT 'version.' || extname, extversion FROM pg_extension""";
 
+    /** Whether the session may run {@link #QUERY_WITH_FILES}. On a managed server none may, and nobody can edit them. */
+    public static final String READS_FILES = """
+            SELECT has_function_privilege('pg_config()', 'EXECUTE')
+              AND has_function_privilege('pg_read_binary_file(text, bigint, bigint, boolean)', 'EXECUTE') AND pg_has_role('pg_read_server_files', 'USAGE')""";
+
+    /** Adds, for PostgreSQL and each extension, a digest of the files of stop words and rules that its dictionaries read. */
+    public static final String QUERY_WITH_FILES = QUERY + " " + """
+            UNION ALL SELECT 'files.' || coalesce(extname, 'built_in'), sum(hashtext(coalesce(encode(sha256(pg_read_binary_file(
+                format('%s/tsearch_data/%s.%s', setting, file[2], replace(file[1], 'words', '')), 0, 1 << 24, true)), 'hex'), '')))::text
+            FROM pg_config() c, pg_ts_dict d LEFT JOIN pg_depend ON (classid, objid, deptype) = (d.tableoid, d.oid, 'e')
+              LEFT JOIN pg_extension e ON e.oid = refobjid, regexp_matches(dictinitoption, '(stopwords|rules) = ''([a-z0-9_]+)') file
+            WHERE c.name = 'SHAREDIR' AND (d.oid < 16384 OR e.oid IS NOT NULL) GROUP BY 1""";
+
     /** Stands for PostgreSQL itself among the names of extensions. */
     public static final String BUILT_IN = "built_in";
 
@@ -40,7 +53,8 @@ public record Equipment(Attributes items) {
     public boolean isMatchedBy(Equipment other, String extension) {
         return (extension.equals(BUILT_IN) || other.version(extension).isPresent())
                 && agrees(other, "version." + extension)
-                && agrees(other, "text_search." + extension);
+                && agrees(other, "text_search." + extension)
+                && agrees(other, "files." + extension);
     }
 
     private boolean agrees(Equipment other, String item) {

@@ -403,6 +403,109 @@ class SourceRolesIT {
     }
 
     @Test
+    void anArgumentIsNotComputedWhereAPolicySkipsItsCall() throws SQLException {
+        change("""
+                CREATE ROLE skipper LOGIN; CREATE SCHEMA k; GRANT USAGE ON SCHEMA k TO skipper;
+                CREATE TABLE k.allowed AS SELECT 6 AS m; CREATE TABLE k.t AS SELECT n, translate(n::text, '0', 'x') AS s FROM generate_series(0, 3) n;
+                CREATE FUNCTION k.may(x numeric) RETURNS bool STABLE LANGUAGE sql SECURITY DEFINER
+                  AS 'SELECT EXISTS (SELECT FROM k.allowed WHERE m = x)';
+                CREATE FUNCTION k.many(x int) RETURNS SETOF int STABLE STRICT LANGUAGE sql SECURITY DEFINER AS 'SELECT m - x + 1 FROM k.allowed';
+                ALTER TABLE k.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON k.t USING (true); GRANT SELECT ON k.t, k.allowed TO skipper""");
+        try (Connection source = sourceAs("skipper");
+                Connection mirror = new User("skipper", "--as-source").connect("live")) {
+            for (String policy : List.of(
+                    "CASE WHEN n > 0 THEN k.may(6 / n) END",
+                    "CASE WHEN n = 0 THEN false WHEN n = 3 THEN true ELSE k.may(s::int * 3) END",
+                    "n = 0 OR k.may(6 / n)",
+                    "NOT (n <> 0 AND k.may(6.0 / n))",
+                    "coalesce(nullif(n > 0, true), k.may(6 / n))",
+                    "k.may(n + 6) OR k.may(6 / n)",
+                    "CASE WHEN n = 1 THEN k.may(6 / n) WHEN n = 2 THEN NOT k.may(6 / n) END",
+                    "CASE WHEN n > 0 THEN n IN (SELECT k.many(6 / n)) END",
+                    "EXISTS (SELECT FROM k.allowed WHERE n = m - 6 OR k.may(m / n))")) {
+                update(
+                        mirror,
+                        "SET tidewater.min_position = "
+                                + commit(List.of("ALTER POLICY p ON k.t USING (%s)".formatted(policy))));
+                assertThat(outcome(mirror, "TABLE k.t ORDER BY 1"))
+                        .as(policy)
+                        .startsWith("[")
+                        .isEqualTo(outcome(source, "TABLE k.t ORDER BY 1"));
+            }
+        }
+    }
+
+    @Test
+    void aClosedSchemaHidesItsFunctionsFromEveryKindOfUser() throws SQLException {
+        change("""
+                CREATE ROLE outsider LOGIN; CREATE ROLE insider LOGIN; CREATE SCHEMA shut; GRANT USAGE ON SCHEMA shut TO insider;
+                CREATE FUNCTION shut.salt() RETURNS int RETURN 1; CREATE FUNCTION public.salt() RETURNS int RETURN 2""");
+        for (String name : List.of("outsider", "roleless", "insider")) {
+            try (Connection source = sourceAs(name.replace("roleless", "outsider"));
+                    Connection mirror = new User(name, "plain").connect("live")) {
+                for (String sql : List.of("SELECT shut.salt()", "SET search_path = shut, public", "SELECT salt()")) {
+                    assertThat(outcome(mirror, sql)).as("%s as %s", sql, name).isEqualTo(outcome(source, sql));
+                }
+                assertThat(outcome(mirror, "SELECT shut.salt(), hashtext('')"))
+                        .isEqualTo(outcome(source, "SELECT shut.salt(), hashtext('')"));
+            }
+        }
+    }
+
+    @Test
+    void aClosedSchemaHidesTheNamesOfItsTypes() throws SQLException {
+        change("""
+                CREATE ROLE typist LOGIN; CREATE SCHEMA kinds; CREATE TYPE kinds.hue AS ENUM ('red');
+                CREATE TABLE paints AS SELECT 'red'::kinds.hue; GRANT SELECT ON paints TO typist""");
+        try (Connection source = sourceAs("typist");
+                Connection mirror = new User("typist", "--as-source").connect("live")) {
+            for (String sql : List.of(
+                    "SELECT 'kinds.hue'::regtype",
+                    "SELECT to_regtype('kinds.hue[]')",
+                    "SELECT to_regtype('kinds.absent')",
+                    "SELECT to_regtype('public.absent'), 'pg_catalog.int4'::regtype",
+                    "SET search_path = kinds, public",
+                    "SELECT 'hue'::regtype",
+                    "SELECT to_regtype('_hue'), pg_typeof(hue) FROM paints")) {
+                assertThat(outcome(mirror, sql)).as(sql).isEqualTo(outcome(source, sql));
+            }
+        }
+    }
+
+    @Test
+    void aRevokedBuiltInFunctionIsClosedOnEveryRoute() throws SQLException {
+        change("""
+                CREATE ROLE barred LOGIN; CREATE ROLE trusted; GRANT trusted TO barred WITH INHERIT false;
+                CREATE VIEW capitals AS SELECT initcap(name) FROM staff; GRANT SELECT ON capitals TO PUBLIC;
+                CREATE FUNCTION lent_capital(t text) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT initcap(t)';
+                CREATE FUNCTION hashed(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN hashint4(n); END'""");
+        String functions =
+                "EXECUTE ON FUNCTION initcap, hashint4, jsonb_path_exists_opr, jsonb_delete_path, set_config";
+        try (Connection source = sourceAs("barred");
+                Connection mirror = new User("barred", "--as-source").connect("live")) {
+            for (String change : List.of("GRANT %s TO trusted", "REVOKE %s FROM PUBLIC", "GRANT %s TO PUBLIC")) {
+                update(mirror, "SET tidewater.min_position = " + commit(List.of(change.formatted(functions))));
+                for (String sql : List.of(
+                        "SELECT initcap('a')",
+                        "TABLE capitals",
+                        "SELECT lent_capital('a')",
+                        "SELECT pg_catalog.hashint4(1)",
+                        "SELECT hashed(1)",
+                        "SELECT set_config('a.b', 'c', false)",
+                        "SELECT jsonb '1' @? '$'",
+                        "SELECT jsonb '[1]' #- '{0}'",
+                        "SET ROLE trusted",
+                        "SELECT initcap('a'), hashint4(1)",
+                        "RESET ROLE")) {
+                    assertThat(outcome(mirror, sql))
+                            .as("%s after %s", sql, change)
+                            .isEqualTo(outcome(source, sql));
+                }
+            }
+        }
+    }
+
+    @Test
     void aPolicysCurrentDatabaseIsTheSources() throws SQLException {
         change("""
                 CREATE ROLE sited LOGIN; CREATE TABLE sites AS VALUES ('postgres'), ('live'); GRANT SELECT ON sites TO sited;

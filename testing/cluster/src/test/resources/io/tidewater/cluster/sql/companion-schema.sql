@@ -80,3 +80,7 @@ CREATE TYPE tag AS (code text COLLATE "C");
 CREATE TYPE portion AS (part share);
 CREATE TABLE labels (id int PRIMARY KEY, tag tag, size portion);
 CREATE FUNCTION tag_of(code text) RETURNS tag LANGUAGE plpgsql AS $$ BEGIN RETURN ROW(code); END $$;
+CREATE FUNCTION count_events() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM events';
+CREATE FUNCTION count_lasting_events() RETURNS bigint LANGUAGE sql SECURITY DEFINER SET search_path = public, pg_temp AS 'SELECT count(*) FROM events';
+CREATE FUNCTION count_bound_events() RETURNS bigint RETURN (SELECT count(*) FROM events);
+CREATE VIEW event_count AS SELECT count_events();

@@ -49,3 +49,4 @@ CREATE TEMP TABLE t (n int) ;; BEGIN ;; DISCARD TEMP ;; ROLLBACK ;; TABLE t ;; D
 PREPARE p AS SELECT count(*) FROM orders ;; EXECUTE p ;; CREATE TEMP TABLE orders (LIKE orders) ;; INSERT INTO orders SELECT * FROM public.orders WHERE id < 3 ;; EXECUTE p ;; SELECT count_orders() ;; DROP TABLE orders ;; EXECUTE p
 CREATE TEMP VIEW v AS SELECT mood, band(id * 9) FROM customers ;; SELECT DISTINCT * FROM v ORDER BY 1, 2 ;; DROP VIEW v
 CREATE TEMP TABLE t (n int) ;; SELECT t.typname FROM pg_type t WHERE t.oid = 23
+SELECT count_events() ;; CREATE TEMP TABLE events AS SELECT 1 AS id ;; SELECT count_events() ;; TABLE event_count ;; SELECT count_lasting_events(), count_bound_events() ;; SELECT count_events(), count_bound_events() ;; DROP TABLE events ;; SELECT count_events()
