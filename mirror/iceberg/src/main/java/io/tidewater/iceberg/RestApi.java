@@ -139,7 +139,8 @@ final class RestApi {
                     "namespaces",
                     nested ? List.of() : names.keySet().stream().map(List::of).toList());
         }
-        List<String> tables = names.get(namespace);
+        List<String> alike = names.keySet().stream().filter(it -> Relation.folded(it).equals(namespace)).toList();
+        List<String> tables = names.get(alike.size() == 1 ? alike.getFirst() : namespace);
         if (tables == null) {
             throw new Refusal(
                     HttpURLConnection.HTTP_NOT_FOUND,
@@ -200,7 +201,7 @@ final class RestApi {
                 "metadata",
                 new RawValue(TableMetadataParser.toJson(table.metadata())),
                 "config",
-                fileSettings(exchange, connections.accessKey(reader, client, pinned)));
+                fileSettings(exchange, state, connections.accessKey(reader, client, pinned)));
     }
 
     private static Refusal beingCopied(String name) {
@@ -210,7 +211,7 @@ final class RestApi {
                 name + " is still being copied. Try again later.");
     }
 
-    private static Map<String, String> fileSettings(HttpExchange exchange, String accessKey) {
+    private Map<String, String> fileSettings(HttpExchange exchange, MirrorState state, String accessKey) {
         Map<String, String> settings = new TreeMap<>();
         String endpoint =
                 (exchange instanceof HttpsExchange ? "https://" : "http://") + CatalogServer.header(exchange, "Host");
@@ -220,6 +221,7 @@ final class RestApi {
         settings.put("client.region", "us-east-1");
         settings.put("s3.access-key-id", accessKey);
         settings.put("s3.session-token", "unused");
+        settings.put("s3.session-token-expires-at-ms", Long.toString(versions.expiryMillis(state)));
         settings.put("s3.secret-access-key", "unused");
         // Connection.plan must see every scan.
         settings.put("io.manifest.cache-enabled", "false");

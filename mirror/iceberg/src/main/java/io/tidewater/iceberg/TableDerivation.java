@@ -149,7 +149,8 @@ final class TableDerivation {
         deletes.result().deleteFiles().forEach(snapshot::addDeletes);
         snapshot.commit();
 
-        String metadataLocation = draft.metadataFileLocation("table.metadata.json");
+        // Some engines insist on a name that the specification gives. Each position is a table with one version.
+        String metadataLocation = draft.metadataFileLocation("v1.metadata.json");
         TableMetadata metadata = RowLineage.removedFrom(draft.current());
         String manifestList = metadata.currentSnapshot().manifestListLocation();
         for (Map.Entry<String, byte[]> file : draft.files().entrySet()) {

@@ -141,6 +141,12 @@ final class Versions implements Connection.History {
         return Optional.ofNullable(followed.getIfPresent(version)).or(() -> loadCopy(version));
     }
 
+    /** When a version's files stop being served, by this node's clock. */
+    long expiryMillis(MirrorState version) {
+        long age = applied.get().clockMillis() - version.clockMillis();
+        return context.environment().now().toEpochMilli() + retention.toMillis() - age;
+    }
+
     private boolean hasExpired(long version) {
         return !unexpired.get(version, this::isWithinRetention);
     }

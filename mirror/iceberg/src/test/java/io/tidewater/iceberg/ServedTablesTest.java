@@ -25,6 +25,8 @@ import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
+import io.tidewater.base.Position;
+import io.tidewater.table.metalog.SchemaChange;
 import org.junit.jupiter.api.io.TempDir;
 
 class ServedTablesTest {
@@ -75,6 +77,38 @@ class ServedTablesTest {
                         .asText());
             }
             assertThat(positions).containsExactly("1", "1", "1", "2", "2", "2");
+        }
+    }
+
+    @Test
+    void aTableComesWithAStandardFileNameAndTheTimeAtWhichItExpires() throws Exception {
+        try (TestCatalog catalog = serving(file())) {
+            long expiry = clock.now().toEpochMilli() + catalog.context.get(Settings.TABLES_RETENTION).toMillis();
+            String prefix = catalog.open("");
+            clock.sleep(Duration.ofSeconds(10));
+            catalog.commit(10_000, List.of());
+
+            var table = catalog.json("/v1/" + prefix + "/namespaces/public/tables/t");
+            assertThat(table.get("metadata-location").asText()).endsWith("/metadata/v1.metadata.json");
+            assertThat(table.at("/config/s3.session-token-expires-at-ms").asLong()).isBetween(expiry - 1000, expiry + 1000);
+        }
+    }
+
+    @Test
+    void lowerCaseFindsATableAndItsFeedUnlessItFitsSeveral() throws Exception {
+        try (TestCatalog catalog = serving(file())) {
+            List<SchemaChange> tables = new ArrayList<>();
+            for (String name : List.of("Orders", "Twin", "TWIN", "Own", "own", "own__changes")) {
+                tables.add(new SchemaChange.Define(new Position(2), new TableSchema(tables.size() + 2, 1, "Shop", name, COLUMNS, List.of(1))));
+            }
+            catalog.applySecondPosition(tables);
+
+            assertThat(Relation.named(catalog.state(), "shop", "orders")).contains(new Relation(2, false));
+            assertThat(Relation.named(catalog.state(), "shop", "orders__changes")).contains(new Relation(2, true));
+            assertThat(Relation.named(catalog.state(), "shop", "twin")).isEmpty();
+            assertThat(Relation.named(catalog.state(), "Shop", "own")).contains(new Relation(6, false));
+            assertThat(Relation.named(catalog.state(), "Shop", "own__changes")).contains(new Relation(7, false));
+            assertThat(catalog.json("/v1/" + catalog.open("") + "/namespaces/shop/tables").get("identifiers")).hasSize(6);
         }
     }
 

@@ -194,7 +194,7 @@ final class TestCatalog implements AutoCloseable {
         return socket;
     }
 
-    private JsonNode json(String path, String... headers) throws IOException, InterruptedException {
+    JsonNode json(String path, String... headers) throws IOException, InterruptedException {
         HttpResponse<byte[]> reply = get(path, "Bearer " + context.config().secret(Secret.CATALOG_TOKEN), headers);
         assertThat(reply.statusCode()).as(new String(reply.body(), UTF_8)).isEqualTo(200);
         return Json.MAPPER.readTree(reply.body());
