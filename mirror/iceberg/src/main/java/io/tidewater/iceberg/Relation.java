@@ -2,11 +2,11 @@ package io.tidewater.iceberg;
 
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
-import java.util.Optional;
+import io.tidewater.table.state.TableState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
-import io.tidewater.table.state.TableState;
 import java.util.stream.Stream;
 
 /** What the catalog lists as a table: a target table, or the applied part of its change feed. */
@@ -25,7 +25,8 @@ record Relation(int tableId, boolean feed) {
                 .flatMap(spelling -> Stream.of("", FEED_SUFFIX, PLAIN_FEED_SUFFIX)
                         .map(suffix -> state.tables().values().stream()
                                 .map(TableState::schema)
-                                .filter(table -> (namespace.equals(table.namespace()) || namespace.equals(spelling.apply(table.namespace())))
+                                .filter(table -> (namespace.equals(table.namespace())
+                                                || namespace.equals(spelling.apply(table.namespace())))
                                         && name.equals(spelling.apply(table.name()) + suffix))
                                 .map(table -> new Relation(table.id(), !suffix.isEmpty()))
                                 .toList()))

@@ -139,7 +139,9 @@ final class RestApi {
                     "namespaces",
                     nested ? List.of() : names.keySet().stream().map(List::of).toList());
         }
-        List<String> alike = names.keySet().stream().filter(it -> Relation.folded(it).equals(namespace)).toList();
+        List<String> alike = names.keySet().stream()
+                .filter(it -> Relation.folded(it).equals(namespace))
+                .toList();
         List<String> tables = names.get(alike.size() == 1 ? alike.getFirst() : namespace);
         if (tables == null) {
             throw new Refusal(

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.base.Position;
 import io.tidewater.base.Settings;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
@@ -25,8 +27,6 @@ import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
-import io.tidewater.base.Position;
-import io.tidewater.table.metalog.SchemaChange;
 import org.junit.jupiter.api.io.TempDir;
 
 class ServedTablesTest {
@@ -83,14 +83,16 @@ class ServedTablesTest {
     @Test
     void aTableComesWithAStandardFileNameAndTheTimeAtWhichItExpires() throws Exception {
         try (TestCatalog catalog = serving(file())) {
-            long expiry = clock.now().toEpochMilli() + catalog.context.get(Settings.TABLES_RETENTION).toMillis();
+            long expiry = clock.now().toEpochMilli()
+                    + catalog.context.get(Settings.TABLES_RETENTION).toMillis();
             String prefix = catalog.open("");
             clock.sleep(Duration.ofSeconds(10));
             catalog.commit(10_000, List.of());
 
             var table = catalog.json("/v1/" + prefix + "/namespaces/public/tables/t");
             assertThat(table.get("metadata-location").asText()).endsWith("/metadata/v1.metadata.json");
-            assertThat(table.at("/config/s3.session-token-expires-at-ms").asLong()).isBetween(expiry - 1000, expiry + 1000);
+            assertThat(table.at("/config/s3.session-token-expires-at-ms").asLong())
+                    .isBetween(expiry - 1000, expiry + 1000);
         }
     }
 
@@ -99,16 +101,20 @@ class ServedTablesTest {
         try (TestCatalog catalog = serving(file())) {
             List<SchemaChange> tables = new ArrayList<>();
             for (String name : List.of("Orders", "Twin", "TWIN", "Own", "own", "own__changes")) {
-                tables.add(new SchemaChange.Define(new Position(2), new TableSchema(tables.size() + 2, 1, "Shop", name, COLUMNS, List.of(1))));
+                tables.add(new SchemaChange.Define(
+                        new Position(2), new TableSchema(tables.size() + 2, 1, "Shop", name, COLUMNS, List.of(1))));
             }
             catalog.applySecondPosition(tables);
 
             assertThat(Relation.named(catalog.state(), "shop", "orders")).contains(new Relation(2, false));
-            assertThat(Relation.named(catalog.state(), "shop", "orders__changes")).contains(new Relation(2, true));
+            assertThat(Relation.named(catalog.state(), "shop", "orders__changes"))
+                    .contains(new Relation(2, true));
             assertThat(Relation.named(catalog.state(), "shop", "twin")).isEmpty();
             assertThat(Relation.named(catalog.state(), "Shop", "own")).contains(new Relation(6, false));
             assertThat(Relation.named(catalog.state(), "Shop", "own__changes")).contains(new Relation(7, false));
-            assertThat(catalog.json("/v1/" + catalog.open("") + "/namespaces/shop/tables").get("identifiers")).hasSize(6);
+            assertThat(catalog.json("/v1/" + catalog.open("") + "/namespaces/shop/tables")
+                            .get("identifiers"))
+                    .hasSize(6);
         }
     }
 
