@@ -39,7 +39,7 @@ This is `bench failure --fault kill --start-rows 2M --warm-up 25s --duration 16s
 
 ![Commit rate and time, staleness and dashboard time at the peak, while one node of each role is killed](peak-kills.svg)
 
-[PostgreSQL](../docs/reference/postgresql.md#speed) has the comparison with Debezium, and [the store](#the-store) its scaling.
+[PostgreSQL](postgres-figures.md) has the comparison with Debezium, and [the store](#the-store) its scaling.
 
 ## Draining a backlog
 

@@ -247,7 +247,7 @@ We loaded ten rows of random bytes into `t(a bigint, v bytea, b bigint, primary 
 The apply node then exits, and `status` says that it is down. `live` kept up.
 
 `cd8cb9f` takes the floor on reads away again, so they are bounded as at `776d0bf`. The wider waves of files are enough: the same 10,000 seeds pass, and so did chaos seed 343, with 25 faults and 17,530 commits.
-Those two runs were made by the change's author, and the table's cases were not run again. Its last row is not fixed, and [the manual](../docs/guides/operating.md#runbook) names it.
+Those two runs were made by the change's author, and the table's cases were not run again. Its last row is not fixed, and [the manual](../docs/guides/troubleshooting.md) names it.
 
 ## Changes to tests
 

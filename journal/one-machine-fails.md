@@ -1,6 +1,6 @@
 # One machine fails at the peak
 
-**Question.** What does each failure cost on separate machines, and what brings back the clients of a silent query node? [The manual](../docs/reference/guarantees.md#what-one-failed-node-costs) has the table, from one run of `312cb9ba` with 24 faults.
+**Question.** What does each failure cost on separate machines, and what brings back the clients of a silent query node? [The manual](one-failed-node.md) has the table, from one run of `312cb9ba` with 24 faults.
 
 ## The front
 

@@ -60,5 +60,5 @@ Half of the simulation's seeds pin 3 or 12 slots, and the rest none. Its demand 
 
 A node that crashed and came back on another disk left its pins for good, and with them up to 256 entries whose bounds hold values of rows. Expiring pins would let a clock decide whether a reader takes a deleted slot for the head. Moving the bounds out of the entries would cost every reader a request for each entry.
 
-Reads had stopped needing pins once [query nodes agreed among themselves](../docs/internals/architecture.md#ordering-reads), so they were removed. A node now reads the floor after each new entry, after each look at the version log, and once a second while the metalog is quiet.
+Reads had stopped needing pins once [query nodes agreed among themselves](../docs/internals/consistency.md#ordering-reads), so they were removed. A node now reads the floor after each new entry, after each look at the version log, and once a second while the metalog is quiet.
 Counted and not measured, that is about eight more GETs a second for each member, and one GET's time before an entry can be served. A read without members takes two requests again.

@@ -40,7 +40,7 @@ rows proves the test right. Any doubt starts the table over. The price is one co
 ## The speed of a copy
 
 The 1.1M to 2.7M rows/s of 0.1.0 were largely the load of the machine: at a raised priority the same code copied a narrow table at 6.4M. Two real costs remained. The figures are millions of rows a second,
-two runs each, on a shared machine with a load of 34 to 58; [the manual](../docs/reference/postgresql.md#copies) describes the tables.
+two runs each, on a shared machine with a load of 34 to 58; [the manual](../docs/reference/copies.md#copies) describes the tables.
 
 | tables | before | after | what was found |
 |---|---|---|---|

@@ -32,7 +32,7 @@ The first two now take the table out of the publication beforehand, by a search 
 ## The cost of DDL
 
 It went into planning: functions in SQL are planned at each call, and every statement scanned `pg_class`. PL/pgSQL with generic plans removed most of that on 15. What is left is some
-sixty small catalog queries, and three statements of our own for a new table. [The manual](../docs/reference/postgresql.md#speed) has the figures. Describing tables later, from capture*, would be nearly free, but loses their place among the rows.
+sixty small catalog queries, and three statements of our own for a new table. [The manual](postgres-figures.md) has the figures. Describing tables later, from capture*, would be nearly free, but loses their place among the rows.
 
 ## Partitions without a copy
 

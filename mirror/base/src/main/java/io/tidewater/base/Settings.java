@@ -48,7 +48,7 @@ public final class Settings {
     public static final Setting<String> SOURCE_ALLOW_TABLES = text(
             "source.allow_tables",
             "",
-            "PostgreSQL: once anything is excluded, the [later tables](postgresql.md#what-is-new-stays-out) to mirror.");
+            "PostgreSQL: once anything is excluded, the [later tables](exclusions.md#what-is-new-stays-out) to mirror.");
     public static final Setting<String> SOURCE_ALLOW_COLUMNS = text(
             "source.allow_columns",
             "",
@@ -56,7 +56,7 @@ public final class Settings {
     public static final Setting<Long> SOURCE_REVISION = count(
             "source.revision",
             "1",
-            "PostgreSQL: raise it to [let in again](postgresql.md#choosing-tables-and-columns) what a change of the file has left out. `up --set` does so itself.");
+            "PostgreSQL: raise it to [let in again](exclusions.md) what a change of the file has left out. `up --set` does so itself.");
     /**
      * {@code dense} stores a row in 27.9 bytes and not 47.1, and writes it in 0.83 µs and not 0.37. Off because the
      * peak is short of processor time and not of disk. Turn it on when the rows would outgrow the disk. See

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows an open bug, which the README's known issues describe. The test runs. It counts as skipped while it
+ * Marks a test that shows an open bug, which docs/reference/known-issues.md describes. The test runs. It counts as skipped while it
  * fails for the stated reason, and as failed if it fails for another or passes.
  */
 @Target(ElementType.METHOD)
