@@ -55,7 +55,10 @@ class ManualLinksTest {
     private static List<String> anchors(Path page) throws IOException {
         return HEADING.matcher(withoutCodeBlocks(page))
                 .results()
-                .map(heading -> heading.group(1).toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
+                .map(heading -> heading.group(1)
+                        .toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .replace(' ', '-'))
                 .toList();
     }
 

@@ -35,7 +35,8 @@ final class ExpectedFailure implements InvocationInterceptor {
         }
         if (!bug.intermittent()) {
             throw new AssertionError(
-                    "This known bug no longer shows, so remove its mark and its line in the known issues: " + bug.value());
+                    "This known bug no longer shows, so remove its mark and its line in the known issues: "
+                            + bug.value());
         }
     }
 }
