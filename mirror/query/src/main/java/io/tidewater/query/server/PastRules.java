@@ -21,6 +21,7 @@ import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceFunction;
@@ -71,6 +72,11 @@ final class PastRules {
         }
         basis.loans().forEach(loan -> checkLoan(loan, query.plan().namespace(), rights, past, present));
         if (ChoiceMarks.differ(past.database(), present.database())) {
+            // Columns are known by their numbers, which another history of the source may have given to others.
+            if (!query.requests().isEmpty()
+                    && !SourceAccess.identityIn(past.database()).equals(SourceAccess.identityIn(present.database()))) {
+                throw refusal("the source has been restored or reloaded since, and its exclusions chosen anew");
+            }
             Map<Integer, TableSchema> then = Maps.uniqueIndex(past.tables(), TableSchema::id);
             query.requests()
                     .forEach(request -> requireStillMirrored(
