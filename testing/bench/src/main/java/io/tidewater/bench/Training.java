@@ -45,6 +45,10 @@ record Training(
         Spread dashboardMs,
         Map<HistoryQuery, HistoryFigures> history) {
     private static final int MOST_ANALYSTS = 200;
+
+    /** An index with more has yet to merge its first build, and no tenant is loaded ahead from it. */
+    private static final int MOST_MERGED_RUNS = 16;
+
     private static final Duration PROGRESS = Duration.ofSeconds(10);
     private static final long SETTLED = 25 * Micros.SECOND;
     private static final long MOST_FOR_SHAPES = 180 * Micros.SECOND;
@@ -125,7 +129,9 @@ record Training(
                         applied,
                         "SELECT table_name, column_name, runs, bytes, target_rows - covered_rows FROM tidewater.indexes ORDER BY 1, 2, 4");
                 return new Indexes(
-                        rows.stream().allMatch(row -> row.getLast().equals(0L)),
+                        rows.stream()
+                                .allMatch(row -> row.getLast().equals(0L)
+                                        && ((Number) row.get(2)).longValue() <= MOST_MERGED_RUNS),
                         "Indexes, with runs, bytes and rows to go: " + rows);
             } catch (SQLException e) {
                 return new Indexes(false, "The indexes cannot be listed: " + e.getMessage());
