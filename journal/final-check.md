@@ -285,7 +285,7 @@ Those [listed for 0.1.0](#its-claims) still stand, with their checks. These had 
 | A filter, join or limit gives the rows of the read's position. | `prefix` | There was one filter, though scans now apply filters in the engine's place. Reads now also ask for a list of keys, a range with a negation and a null test, a join with the ledger, and the first 12 keys. |
 | With one node of each role out, the cluster keeps working. | `serving` | Any stall passed if `status` explained it. Now neither commits nor `live` may stand still for 20 s in such a round. About one fault in twenty lasts long enough to show that. |
 | An Iceberg client gets the position that was applied when it connected. | `monotonic` | Iceberg reads were compared only with each other. |
-| A `WHERE` means what it means in PostgreSQL. | A script, not kept | 11,879 generated conditions on 15 types agreed with PostgreSQL 15, with NaN, `-0`, infinities, added and widened columns, pending rows and parameters. Another 118 got an error where it answered. The two common kinds are now in [the manual](../docs/reference/querying.md#what-is-refused). |
+| A `WHERE` means what it means in PostgreSQL. | A script, not kept | 11,879 generated conditions on 15 types agreed with PostgreSQL 15, with NaN, `-0`, infinities, added and widened columns, pending rows and parameters. Another 118 got an error where it answered. The two common kinds are now in [the manual](../docs/reference/refused-sql.md#what-is-refused). |
 
 ### Earlier runs
 
