@@ -337,7 +337,7 @@ final class LogFollower implements AutoCloseable {
             return;
         }
         copier.atCommit(end);
-        auditor.excludeUnseenDdl(end);
+        auditor.excludeUnseenDdl(transaction, end);
         complete |= changes.hasListed()
                 && (stage == Stage.REBUILDING
                         ? copier.hasOnlyRefusedLeft()

@@ -177,7 +177,7 @@ class AuditTest extends OnEachVersion {
                 return receipts.writers().isEmpty();
             });
 
-            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand)).isInstanceOf(ResumeRequest.class);
+            assertThatThrownBy(() -> auditor.excludeUnseenDdl(0, inHand)).isInstanceOf(ResumeRequest.class);
             assertThat(auditor.repairs()).isZero();
         }
     }

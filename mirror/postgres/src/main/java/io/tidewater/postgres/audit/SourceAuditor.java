@@ -124,9 +124,9 @@ public final class SourceAuditor implements AutoCloseable {
     }
 
     /** Called at the end of every transaction that is passed on. */
-    public void excludeUnseenDdl(long endOfCommit) {
+    public void excludeUnseenDdl(int transaction, long endOfCommit) {
         commitInHand = endOfCommit;
-        unseenDdl.beforeCommit(endOfCommit);
+        unseenDdl.beforeCommit(transaction, endOfCommit);
         catalog.unexplainedFiles().endTransaction();
         hasLooked = true;
     }

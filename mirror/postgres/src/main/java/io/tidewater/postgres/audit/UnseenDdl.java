@@ -8,9 +8,11 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.SourceTable;
@@ -42,6 +44,12 @@ final class UnseenDdl {
     private static final Duration LEAST_REST = Duration.ofMillis(20);
     private static final int REST_PER_WORK = 5;
 
+    /** A commit is in the log before it is visible, and a look in between would miss its DDL. */
+    private static final RetryPolicy UNTIL_VISIBLE = RetryPolicy.doubling(Duration.ofMillis(1), LEAST_REST);
+
+    /** Only one that waits for a standby takes longer. The next look then finds its DDL. */
+    private static final Duration LONGEST_UNSEEN = Duration.ofSeconds(2);
+
     private final Environment environment;
     private final MirrorCatalog catalog;
     private final Receipts receipts;
@@ -60,6 +68,7 @@ final class UnseenDdl {
     private long wiredThrough;
 
     private long lookedThrough;
+    private @Nullable VisibleTransactions seen;
     private long leastWorkNanos = Duration.ofMillis(1).toNanos();
     private long judgedNotice;
     private long restedNanos;
@@ -83,15 +92,15 @@ final class UnseenDdl {
     }
 
     /** What it changes commits with this transaction. */
-    void beforeCommit(long endOfCommit) {
+    void beforeCommit(int transaction, long endOfCommit) {
         truncations.reached(endOfCommit);
-        if (endOfCommit <= receipts.firstPlace()
-                || (endOfCommit <= lookedThrough && judgedNotice == receipts.lastBrought())) {
+        boolean wasSeen = endOfCommit <= lookedThrough && seen != null && seen.sees(transaction);
+        if (endOfCommit <= receipts.firstPlace() || (wasSeen && judgedNotice == receipts.lastBrought())) {
             return;
         }
         boolean expectsNew =
                 wiredThrough == 0 || (endOfCommit > wiredThrough && judgedNotice != receipts.lastBrought());
-        Set<Long> due = expectsNew || endOfCommit > lookedThrough ? look(endOfCommit, expectsNew) : new HashSet<>();
+        Set<Long> due = expectsNew || !wasSeen ? look(transaction, endOfCommit, expectsNew) : new HashSet<>();
         routines.resume(endOfCommit);
         putOff.forEach((oid, place) -> {
             if (!receipts.isAwaited(place, endOfCommit)) {
@@ -105,10 +114,15 @@ final class UnseenDdl {
     }
 
     /** The oids of the tables that may have changed since the last look. */
-    private Set<Long> look(long endOfCommit, boolean expectsNew) {
+    private Set<Long> look(int transaction, long endOfCommit, boolean expectsNew) {
         environment.sleep(Duration.ofNanos(Math.max(0, restedNanos - environment.nanoTime())));
         SourceConnection link = receipts.link();
         lookedThrough = SlotState.endOfLog(link);
+        long patientUntil = environment.nanoTime() + LONGEST_UNSEEN.toNanos();
+        seen = UNTIL_VISIBLE.poll(
+                environment,
+                () -> VisibleTransactions.of(link),
+                snapshot -> snapshot.sees(transaction) || environment.nanoTime() - patientUntil > 0);
         long start = environment.nanoTime();
         Set<Long> changed = tripwires.changes(link, expectsNew);
         long end = environment.nanoTime();
