@@ -1,6 +1,6 @@
 # Twenty billion rows
 
-**Question.** Does the main job hold at Kestrel's real size, alone and beside queries over all history? [Performance](../docs/reference/performance.md#at-full-size) has the last runs. This page has all of them, and what each bottleneck was.
+**Question.** Does the main job hold at Kestrel's real size, alone and beside queries over all history? [Performance](figures-before-0.5.0.md#at-full-size) has the last runs. This page has all of them, and what each bottleneck was.
 
 Every node had its own virtual AMD EPYC machine: three source, four query and two apply nodes and the load generator with 8 cores and 32 GB, and store nodes with 2 cores. All had 24 GB of disk.
 Their traffic goes through tunnels that use their cores. A round trip takes 2 ms, and a machine receives 270 to 450 MB/s, depending on its host's load. Processors differed by a factor of 1.6. Each figure is one run, and times are in ms unless they say otherwise.
@@ -75,7 +75,7 @@ These machines cannot meet H5's target at any setting, so the default favours th
 
 ## On one machine, against 0.2.0
 
-`bench --start-rows 20M --warm-up 60s --duration 45s` on a 32-core machine that ran nothing else, in this order. [Performance](../docs/reference/performance.md#the-main-job) has the ranges.
+`bench --start-rows 20M --warm-up 60s --duration 45s` on a 32-core machine that ran nothing else, in this order. [Performance](figures-before-0.5.0.md#the-main-job) has the ranges.
 
 | commit | commit p99 | dashboard p50, p99 | panel 5's p99 | query cores | source cores | seconds that its CPUs waited for the host |
 |---|---|---|---|---|---|---|

@@ -83,6 +83,20 @@ Its runs were merged after 323 s, with 73 GB written, and nearly all tenants loa
 **What limits it.** A node that answers 1,250 queries a second has half its cores idle, and three round trips are 6 ms of the median. The tail probably comes from large tenants' bytes on the link, and from pauses. That was not traced.
 Not run: one node at this size, so no gain of eight over one; DDL, a rolling restart, a wiped or cut-off machine, and 90% amendments.
 
+### The third cluster
+
+All Zen 5, with G1 and 10,000 queries a second at the peak. No change was measured by itself.
+
+| commit | analysts | result |
+|---|---|---|
+| `7dd3a9ac`, with scans bounded on the link and the cores | 5 | A p99 of 180 to 480 ms for 115 s, and then a **collapse**. 72% of the analyses failed. 580 answers were right. Without commits, analysts and preloading took 3.5 cores a node, and made 1.8 GB/s of garbage. |
+| the same † | 5 | **Collapsed.** Up to seven eighths of the slices on disk had gone, and one host stole 3 cores. Planning joins across tenants through the child index took 8% of the processor. `d05470df` ends that. |
+| `d05470df`'s forerunner †, from cold nodes | 5 | **Collapsed,** even at 300 queries a second: tenants' loads decoded directories into 3 GB/s of garbage. `79358a01` aims at that; the cause is not proven. |
+| `047c1835` | none | **Collapsed.** Training ended before the merge, so cold tenants lay in 124 runs each, and the store was flooded. 157 answers were right. |
+| `ca1becda`, whose training waits for the merge | none | p50 11 ms, **p99 92**, none failed, and 51 to 129 in each 10 s. The source took only 22,900 commits a second, and missed its gates. 603 answers were right. |
+
+So the answer to question 4 is no: bounds alone do not protect the tenants. The last commit never ran beside analysts, and the full size was not tried.
+
 ## Five panels, against 0.4.0
 
 `bench --start-rows 3M --warm-up 40s --duration 20s` on one machine of 32 cores, in this order. All 3,600 answers were right.
