@@ -10,9 +10,11 @@ import io.tidewater.base.Json;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.postgres.audit.SourceAuditor;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
+import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.slot.SlotReader;
@@ -119,6 +121,31 @@ class AuditTest extends OnEachVersion {
         Eventually.until(
                 "more rows are compared",
                 () -> rig.report().gauge("audited_rows_total").orElseThrow() > compared);
+    }
+
+    @Test
+    void aNewExclusionIsNotTakenForDamage() throws IOException, SQLException {
+        rig.sql("CREATE TABLE users (id int PRIMARY KEY, ssn text); INSERT INTO users VALUES (1, 'hidden')");
+        rig.start();
+        int users = MirrorRig.table(rig.settled(), "users").id();
+        rig.stopCapture();
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            Installation.endListing(link, _ -> {}); // As a node does that stops soon after its start.
+        }
+        rig.set("source.exclude_columns", "users.ssn");
+        try (Connection other = rig.connect()) {
+            // No table is described under the new settings while this is open.
+            other.createStatement().execute("BEGIN; CREATE TABLE later (id int)");
+            rig.startCapture();
+            Eventually.until("the audit has been round twice", () -> {
+                rig.tick();
+                return rig.report().gauge("audited_rows_total").orElse(0) >= 2;
+            });
+        }
+
+        Eventually.until("capture serves", () -> rig.report().serving());
+        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1")));
+        assertThat(MirrorRig.table(rig.settled(), "users").id()).isEqualTo(users);
     }
 
     @Test

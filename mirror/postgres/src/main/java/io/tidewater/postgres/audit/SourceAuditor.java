@@ -9,6 +9,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.VisibleTransactions;
@@ -202,7 +203,7 @@ public final class SourceAuditor implements AutoCloseable {
             NavigableMap<Long, MirroredTable> known = new TreeMap<>();
             tables.tables().forEach(table -> known.put(table.source().oid(), table));
             VisibleTransactions snapshot = VisibleTransactions.of(connected.link());
-            List<Finding> findings = catalogCheck.next(connected.link(), known);
+            List<Finding> findings = compareCatalog(connected.link(), known, tables);
             work = environment.nanoTime() - start;
             if (findings.stream().allMatch(it -> it.damage().isEmpty()) && environment.nanoTime() - rowsDueNanos >= 0) {
                 known.values()
@@ -223,6 +224,16 @@ public final class SourceAuditor implements AutoCloseable {
         } finally {
             dueNanos = after(Comparators.min(interval, CATALOG_INTERVAL), work);
         }
+    }
+
+    /** A new choice of tables and columns changes their descriptions, so they differ until all have been announced again. */
+    private List<Finding> compareCatalog(
+            SourceConnection link, NavigableMap<Long, MirroredTable> known, MirrorCatalog.Stored tables) {
+        List<Finding> findings = catalogCheck.next(link, known);
+        return findings.isEmpty()
+                        || Exclusions.lastChoice(link).equals(tables.database().topic(Exclusions.IN_FORCE))
+                ? findings
+                : List.of();
     }
 
     private List<Finding> compareRows(Connections connected, NavigableMap<Long, MirroredTable> tables, long position) {
