@@ -38,12 +38,17 @@ final class ConnectedClient implements Client {
     private final Supplier<Optional<PgException>> dismissal;
     private final Thread thread = Thread.currentThread();
     private long lastSeenNanos;
+
+    /** What the statement's earlier steps have used of its time-out. */
+    private long spentNanos;
+
     private ClientEncoding encoding = ClientEncoding.UTF8;
     private @Nullable Transaction transaction;
     private UnaryOperator<String> shown;
 
     // Guarded by this, so that a cancel cannot pass on to the next statement.
     private @Nullable Session running;
+    private long runningSinceNanos;
     private boolean resting;
     private long busySinceNanos = System.nanoTime();
     private Optional<PgException> dismissedFor = Optional.empty();
@@ -178,13 +183,22 @@ final class ConnectedClient implements Client {
         cancel("the end of its connection");
     }
 
+    /** For each step of a statement, such as preparing or running it. All share one time-out, until {@link #renewTimeout}. */
     synchronized void startStatement(Session session) {
         running = session;
-        lastSeenNanos = System.nanoTime();
-        startClock(settings.statementTimeout());
+        runningSinceNanos = System.nanoTime();
+        lastSeenNanos = runningSinceNanos;
+        startClock(settings.statementTimeout(), spentNanos);
+    }
+
+    void renewTimeout() {
+        spentNanos = 0;
     }
 
     synchronized void endStatement() {
+        if (running != null) {
+            spentNanos += System.nanoTime() - runningSinceNanos;
+        }
         running = null;
         deadlineNanos = NO_DEADLINE;
         cancelReason = null;
@@ -233,7 +247,7 @@ final class ConnectedClient implements Client {
 
     /** Starts the timeout for an open block, which the client's next message ends. */
     void startIdling() {
-        startClock(inTransactionBlock() ? settings.state().idleInTransactionTimeout() : Duration.ZERO);
+        startClock(inTransactionBlock() ? settings.state().idleInTransactionTimeout() : Duration.ZERO, 0);
     }
 
     void stopIdling() {
@@ -242,9 +256,9 @@ final class ConnectedClient implements Client {
         }
     }
 
-    private void startClock(Duration timeout) {
+    private void startClock(Duration timeout, long usedNanos) {
         if (!timeout.isZero()) {
-            deadlineNanos = (System.nanoTime() + timeout.toNanos()) | 1;
+            deadlineNanos = (System.nanoTime() + timeout.toNanos() - usedNanos) | 1;
             watchDeadlines.run();
         }
     }

@@ -325,6 +325,7 @@ final class Conversation {
     private void ready() throws IOException {
         skippingToSync = false;
         names.endExchange();
+        client.renewTimeout();
         client.settings().reportChanges(reportParameter);
         if (session.isStandby() != reportedStandby) {
             reportStandby();

@@ -104,6 +104,7 @@ final class PortalRunner {
             throw e;
         } finally {
             client.endStatement();
+            client.renewTimeout();
         }
     }
 

@@ -106,6 +106,17 @@ class MessageFuzzTest {
                 .doesNotContain("42P05");
     }
 
+    @Test
+    void preparingAndRunningShareOneTimeoutAndTheNextStatementHasItsOwn() throws IOException {
+        String limit = "Qset statement_timeout = 50";
+
+        assertThat(String.join("", writesAfter(limit, "Qlinger", "Qlook")))
+                .containsOnlyOnce("57014")
+                .containsOnlyOnce("INSERT 0 0");
+        assertThat(String.join("", writesAfter(limit, "P\0linger\0\0", "B" + "\0".repeat(7), "E\0\0\0\0", "S")))
+                .containsOnlyOnce("57014");
+    }
+
     /** What is written, after the greeting, before the server would wait for more than these messages. */
     private List<String> writesAfter(String... messages) throws IOException {
         var input = new Buffer(64);

@@ -2,6 +2,7 @@ package io.tidewater.pgwire.server;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tidewater.base.Environment;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Codecs;
@@ -15,6 +16,7 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgsql.type.Values;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** A backend with one table, {@code notes(id bigint, body text)}, and a few statements that exercise the server. */
@@ -85,6 +88,7 @@ final class ScratchBackend implements Backend {
         private final Client client;
         private final Semaphore woken = new Semaphore(0);
         private List<List<String>> written;
+        private long lastCheckNanos;
 
         ScratchSession(Client client) {
             this.client = client;
@@ -107,6 +111,11 @@ final class ScratchBackend implements Backend {
                 case "echo" -> echo(TypeName.parse(tokens).resolve(), declared);
                 case "count" -> new Plan(List.of(), () -> NOTE_FIELDS.subList(0, 1), _ -> endless());
                 case "wait" -> new Plan(List.of(), List::of, _ -> awaitCancel());
+                case "linger" -> {
+                    Environment.SYSTEM.sleep(Duration.ofMillis(100));
+                    yield checkingDeadlineAt(System::nanoTime);
+                }
+                case "look" -> checkingDeadlineAt(() -> lastCheckNanos);
                 case "values" -> new TooLate();
                 case "copy" -> copy(tokens);
                 default -> throw tokens.syntaxError();
@@ -156,6 +165,16 @@ final class ScratchBackend implements Backend {
                     openResults.decrementAndGet();
                 }
             };
+        }
+
+        /** Does what the server's watch would do if it came by at that time. */
+        private Statement checkingDeadlineAt(LongSupplier nanos) {
+            return new Plan(List.of(), List::of, _ -> {
+                lastCheckNanos = nanos.getAsLong();
+                ((ConnectedClient) client).checkDeadline(lastCheckNanos);
+                client.checkCancelled();
+                return Result.Done.inserted(0);
+            });
         }
 
         private Result awaitCancel() {
