@@ -8,17 +8,12 @@ import java.util.stream.IntStream;
 /** Finds ports on loopback for a local cluster. */
 final class Ports {
     static final String LOOPBACK = "127.0.0.1";
-    static final int RANGE = 500;
-    private static final int FIRST_BASE = 10_000;
-    /** Linux hands out ports to clients from 32768, and some hosts from here, where they could take a stopped node's. */
-    private static final int FIRST_CLIENT_PORT = 16_384;
-
-    private static final int BLOCK = 64;
+    static final int RANGE = PortClaims.CLUSTER_RANGE;
 
     private Ports() {}
 
     static int freeBase(int portsNeeded) {
-        return PortClaims.claim(FIRST_BASE, FIRST_CLIENT_PORT - RANGE, BLOCK, portsNeeded)
+        return PortClaims.claimLocal(portsNeeded)
                 .orElseThrow(() -> new UserError(
                         "No range of %d ports is free. Choose one with --base-port.".formatted(portsNeeded)));
     }

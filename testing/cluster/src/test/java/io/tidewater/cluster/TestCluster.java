@@ -8,6 +8,8 @@ import com.google.common.base.Splitter;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.PortClaims;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.testkit.ResultRows;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -47,6 +50,8 @@ public final class TestCluster implements AutoCloseable {
     /** Only a hung test waits this long. */
     private static final Duration PATIENCE = Duration.ofMinutes(8);
 
+    private static final int MOST_NODES = 32;
+
     public record Output(int exitCode, String out, String err) {
         public Output succeeded() {
             assertThat(exitCode).as("%s%s", out, err).isZero();
@@ -55,6 +60,9 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private final Path dir;
+
+    /** The claim of {@code up} would end with that command, and another test's cluster could then take a stopped node's ports. */
+    private OptionalInt claimedPort = OptionalInt.empty();
 
     /** Starts nothing, for commands that make their own cluster. */
     public TestCluster(Path dir) {
@@ -113,6 +121,12 @@ public final class TestCluster implements AutoCloseable {
         line.addAll(Splitter.on(' ').splitToList(command));
         line.addAll(List.of("--dir", dir.toString()));
         line.addAll(List.of(arguments));
+        if (line.get(1).equals("up") && !line.contains("--base-port") && !LocalCluster.exists(dir)) {
+            if (claimedPort.isEmpty()) {
+                claimedPort = PortClaims.claimLocal(MOST_NODES * NodeSpec.PORTS);
+            }
+            line.addAll(List.of("--base-port", Integer.toString(claimedPort.orElseThrow())));
+        }
         return execute(new ProcessBuilder(line));
     }
 
@@ -215,6 +229,8 @@ public final class TestCluster implements AutoCloseable {
         if (LocalCluster.exists(dir)) {
             local().killAll();
         }
+        claimedPort.ifPresent(PortClaims::release);
+        claimedPort = OptionalInt.empty();
     }
 
     private static CompletableFuture<String> drain(InputStream stream) {

@@ -3,11 +3,10 @@ package io.tidewater.bench.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
+import io.tidewater.base.PortClaims;
 import io.tidewater.base.PostgresPrograms;
 import io.tidewater.base.UserError;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,13 +22,11 @@ final class ScratchPostgres implements AutoCloseable {
     private final Path folder = Files.createTempDirectory("tidewater-reference");
     private final String password = UUID.randomUUID().toString();
     private final List<String> asOwner = PostgresPrograms.handOver(folder);
-    private final int port;
+    private final int port =
+            PortClaims.claimLocal(1).orElseThrow(() -> new UserError("No port is free for PostgreSQL."));
 
     ScratchPostgres(Path programs) throws IOException {
         this.programs = programs;
-        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
         Files.writeString(folder.resolve("password"), password);
         run("initdb", "-Upostgres", "-Ascram-sha-256", "--pwfile=password", "-EUTF8", "--locale=C", "--no-sync");
         run(
@@ -46,6 +43,7 @@ final class ScratchPostgres implements AutoCloseable {
     @Override
     public void close() throws IOException {
         run("pg_ctl", "stop", "-mimmediate");
+        PortClaims.release(port);
         MoreFiles.deleteRecursively(folder);
     }
 

@@ -1,11 +1,11 @@
 package io.tidewater.cluster.faults;
 
+import io.tidewater.base.PortClaims;
 import io.tidewater.base.Role;
 import io.tidewater.cluster.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,9 +21,8 @@ final class TestBalancer implements AutoCloseable {
 
     TestBalancer(TestCluster cluster, Path dir) throws IOException {
         this.cluster = cluster;
-        try (var free = new ServerSocket(0)) {
-            address = new InetSocketAddress(InetAddress.getLoopbackAddress(), free.getLocalPort());
-        }
+        address = new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), PortClaims.claimLocal(1).orElseThrow());
         String servers = cluster.local().config().nodes(Role.QUERY).stream()
                 .map(node ->
                         "server %s %s:%d port %d\n".formatted(node.name(), node.host(), node.port(), node.adminPort()))
@@ -55,5 +54,6 @@ final class TestBalancer implements AutoCloseable {
     @Override
     public void close() {
         process.destroy();
+        PortClaims.release(address.getPort());
     }
 }
