@@ -2,9 +2,12 @@ package io.tidewater.cli.cluster;
 
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.ClusterStatus.NodeStatus;
+import io.tidewater.base.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Says which nodes {@code up} waits for as that changes, and now and then what holds them up. */
 final class UpProgress {
@@ -38,12 +41,24 @@ final class UpProgress {
                 status.nodes().size() - awaited.size(),
                 status.nodes().size(),
                 awaited.isEmpty() ? "a leader" : String.join(", ", awaited));
-        List<String> causes = status.problems().stream()
-                .filter(problem -> !problem.endsWith(NodeStatus.STARTING))
-                .limit(MOST_CAUSES)
-                .toList();
+        List<String> causes = causes(status);
         if (!changed && !causes.isEmpty()) {
             System.err.println("Waiting. " + String.join(" ", causes));
         }
+    }
+
+    /** Leaves out the nodes of a role that has one still starting, since they cannot tell that one from a lost one. */
+    static List<String> causes(ClusterStatus status) {
+        Set<Role> starting = status.nodes().stream()
+                .filter(node -> node.problems().contains(NodeStatus.STARTING))
+                .map(NodeStatus::role)
+                .collect(Collectors.toSet());
+        return ClusterStatus.of(status.nodes().stream()
+                        .filter(node -> !starting.contains(node.role()))
+                        .toList())
+                .problems()
+                .stream()
+                .limit(MOST_CAUSES)
+                .toList();
     }
 }
