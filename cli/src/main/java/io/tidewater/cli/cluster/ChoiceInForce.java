@@ -5,9 +5,6 @@ import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Role;
 import io.tidewater.base.UserError;
-import io.tidewater.objects.ObjectStore;
-import io.tidewater.objects.S3ObjectStore;
-import io.tidewater.objects.StoreException;
 import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Primaries;
@@ -22,6 +19,7 @@ public final class ChoiceInForce {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration STALL = Duration.ofSeconds(20);
+    private static final String SILENT_STORE = "The store does not answer.";
 
     private ChoiceInForce() {}
 
@@ -33,7 +31,7 @@ public final class ChoiceInForce {
      */
     static void await(LocalCluster cluster, boolean changed) {
         var standstill = new Standstill(Instant.now());
-        try (S3ObjectStore store = S3ObjectStore.open(cluster.config())) {
+        try (var questions = new StoreQuestions(cluster.config())) {
             for (boolean first = true; ; first = false) {
                 List<NodeStatus> capture = cluster.status().nodes().stream()
                         .filter(node -> node.role() == Role.CAPTURE && node.pid() != null)
@@ -43,15 +41,23 @@ public final class ChoiceInForce {
                             "No capture node is seen to run. The file's choice is in force once `tidewater up` has returned.");
                     return;
                 }
-                if (publishesByChoice(cluster.config(), store).orElse(!changed)) {
+                Optional<Boolean> inForce =
+                        questions.ask(store -> PostgresCaptureNode.publishesByChoice(cluster.config(), store));
+                if (inForce.isEmpty() && !changed) {
+                    System.out.println(
+                            SILENT_STORE + " The file's choice is in force once `tidewater up` has returned.");
+                }
+                if (inForce.orElse(!changed)) {
                     return;
                 }
                 if (first) {
                     System.err.println("Waiting for capture to put the file's choice of tables and columns in force.");
                 }
-                List<String> problems = capture.stream()
-                        .flatMap(node -> node.problems().stream().map(problem -> node.name() + ": " + problem))
-                        .toList();
+                List<String> problems = inForce.isEmpty()
+                        ? List.of(SILENT_STORE)
+                        : capture.stream()
+                                .flatMap(node -> node.problems().stream().map(problem -> node.name() + ": " + problem))
+                                .toList();
                 if (standstill.observe(problems, Instant.now()).compareTo(STALL) > 0) {
                     throw new UserError(
                             "The database is set up, but the file's choice of tables and columns is not yet in force. Restart any capture node that this folder did not start, and run `tidewater up`, which waits for it. %s"
@@ -60,15 +66,6 @@ public final class ChoiceInForce {
                 }
                 Environment.SYSTEM.sleep(POLL);
             }
-        }
-    }
-
-    /** Empty if the store does not answer. */
-    private static Optional<Boolean> publishesByChoice(ClusterConfig config, ObjectStore store) {
-        try {
-            return Optional.of(PostgresCaptureNode.publishesByChoice(config, store));
-        } catch (StoreException _) {
-            return Optional.empty();
         }
     }
 
@@ -83,8 +80,10 @@ public final class ChoiceInForce {
     }
 
     private static boolean isRecorded(ClusterConfig config) {
-        try (S3ObjectStore store = S3ObjectStore.open(config)) {
-            return PostgresCaptureNode.recordedChoice(config, store).equals(Exclusions.choice(config));
+        try (var questions = new StoreQuestions(config)) {
+            return questions
+                    .ask(store -> PostgresCaptureNode.recordedChoice(config, store))
+                    .equals(Optional.of(Exclusions.choice(config)));
         }
     }
 }

@@ -9,8 +9,6 @@ import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
-import io.tidewater.objects.S3ObjectStore;
-import io.tidewater.objects.StoreException;
 import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
@@ -92,7 +90,10 @@ public final class PostgresMirror {
                 }
             });
         }
-        System.out.println("Tables and columns that the mirror has withheld stay out, even if they are listed above.");
+        if (Exclusions.areSet(config)) {
+            System.out.println(
+                    "Tables and columns that the mirror has withheld stay out, even if they are listed above.");
+        }
         ChoiceInForce.await(cluster, changed);
     }
 
@@ -118,12 +119,11 @@ public final class PostgresMirror {
         try {
             checkGivenEarlierChoice.accept(Attributes.NONE);
         } catch (UserError refusal) {
-            try (S3ObjectStore store = S3ObjectStore.open(config)) {
-                checkGivenEarlierChoice.accept(PostgresCaptureNode.recordedChoice(config, store));
-            } catch (StoreException e) {
-                throw new UserError(
-                        refusal.getMessage() + " The store, which knows whether it was set before, does not answer.",
-                        e);
+            try (var questions = new StoreQuestions(config)) {
+                checkGivenEarlierChoice.accept(questions
+                        .ask(store -> PostgresCaptureNode.recordedChoice(config, store))
+                        .orElseThrow(() -> new UserError(refusal.getMessage()
+                                + " The store, which knows whether it was set before, does not answer.")));
             }
         }
     }

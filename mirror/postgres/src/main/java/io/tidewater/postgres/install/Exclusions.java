@@ -47,6 +47,12 @@ public final class Exclusions {
                         Setting::name, setting -> config.get(setting).toString())));
     }
 
+    /** Whether any table or column is excluded. Nothing is withheld otherwise. */
+    public static boolean areSet(ClusterConfig config) {
+        return Stream.of(Settings.SOURCE_EXCLUDE_TABLES, Settings.SOURCE_EXCLUDE_COLUMNS)
+                .anyMatch(setting -> !Patterns.items(config.get(setting)).isEmpty());
+    }
+
     /** Whether a {@link #choice} sets this very pattern. */
     static boolean sets(Attributes choice, Setting<String> setting, String pattern) {
         return choice.get(setting.name()).stream()
