@@ -26,6 +26,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadataParser;
+import io.tidewater.table.schema.MaterializedViews;
 import org.jspecify.annotations.Nullable;
 
 /** The reading part of Iceberg's REST catalog protocol. */
@@ -194,6 +195,9 @@ final class RestApi {
         if (state.table(relation.tableId()).copying()
                 || Refill.isAwaitedIn(state.table(relation.tableId()).schema())) {
             throw beingCopied(name);
+        }
+        if (!relation.feed() && MaterializedViews.isUnpopulated(state.table(relation.tableId()).schema())) {
+            throw new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, "ViewIsNotPopulated", name + " is a materialized view that has not been populated. Refresh it at the source.");
         }
         var pinned = new Pinned(state.version().value(), relation, isPython(exchange));
         IcebergTable table = versions.table(pinned);

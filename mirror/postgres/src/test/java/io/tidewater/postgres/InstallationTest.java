@@ -203,7 +203,7 @@ class InstallationTest extends OnEachVersion {
         rig.start();
         assertThat(SourceNames.of(rig.settled().database()).hasRelation("mine", "t"))
                 .isFalse();
-        rig.sql("CREATE MATERIALIZED VIEW mine.t AS SELECT 1 AS id; CREATE TABLE marker ()");
+        rig.sql("CREATE UNLOGGED TABLE mine.t AS SELECT 1 AS id; CREATE TABLE marker ()");
         Eventually.until("that commit is published", () -> {
             Snapshot mirror = rig.published();
             boolean committed = mirror.tables().size() == 2;

@@ -62,6 +62,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import io.tidewater.table.schema.MaterializedViews;
 import java.util.stream.Stream;
 
 /** A fresh database, mirrored by a real capture node into a store in memory. */
@@ -363,7 +364,7 @@ final class MirrorRig implements AutoCloseable {
             long position = PostgresCaptureNode.positionOf(end, config, store);
             settled.set(snapshot);
             return snapshot.position().value() > position
-                    && snapshot.tables().stream().allMatch(table -> isReadable(snapshot, table));
+                    && snapshot.tables().stream().allMatch(table -> isReadable(snapshot, table) || MaterializedViews.isUnpopulated(table));
         });
         return settled.get();
     }
@@ -394,7 +395,7 @@ final class MirrorRig implements AutoCloseable {
                 snapshot.tables().stream().collect(Collectors.toMap(MirrorRig::name, table -> table));
         assertThat(tables.keySet()).containsExactlyInAnyOrderElementsOf(query("""
                 SELECT nspname || '.' || relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
-                WHERE relkind IN ('r', 'p') AND NOT relispartition AND relpersistence = 'p' AND nspname !~ '^(pg_|information_schema|tidewater_)'"""));
+                WHERE relkind IN ('r', 'p', 'm') AND NOT relispartition AND relpersistence = 'p' AND nspname !~ '^(pg_|information_schema|tidewater_)'"""));
         tables.forEach((name, table) -> {
             String quoted = Quoting.identifier(table.namespace()) + "." + Quoting.identifier(table.name());
             assertThat(table.sourceColumns().stream().map(Column::name).sorted())

@@ -62,7 +62,7 @@ class UnusualDatabasesTest extends OnEachVersion {
         rig.start();
         rig.settled();
         ExactReader reader = rig.reader();
-        rig.sql("CREATE VIEW front.t AS SELECT 1; CREATE SCHEMA side; CREATE MATERIALIZED VIEW side.t AS SELECT 1");
+        rig.sql("CREATE VIEW front.t AS SELECT 1; CREATE SCHEMA side; CREATE UNLOGGED TABLE side.t AS SELECT 1");
         var created = new Position(Long.parseLong(
                 rig.query("SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst()));
         rig.settled();
@@ -91,7 +91,7 @@ class UnusualDatabasesTest extends OnEachVersion {
         rig.sql("CREATE SCHEMA news CREATE SEQUENCE t", "SELECT pg_advisory_unlock(1), pg_advisory_lock(1)");
         awaitHeldLook();
 
-        rig.sql("CREATE MATERIALIZED VIEW side.t AS SELECT 1");
+        rig.sql("CREATE UNLOGGED TABLE side.t AS SELECT 1");
         rig.caughtUp();
         rig.sql("SELECT pg_advisory_unlock(1), pg_advisory_lock(1)");
         Eventually.until(
@@ -100,7 +100,7 @@ class UnusualDatabasesTest extends OnEachVersion {
 
         assertThat(SourceNames.of(rig.settled().database()).hasRelation("side", "t"))
                 .isTrue();
-        rig.sql("DROP MATERIALIZED VIEW side.t; CREATE SCHEMA last CREATE SEQUENCE t", "SELECT pg_advisory_unlock(1)");
+        rig.sql("DROP TABLE side.t; CREATE SCHEMA last CREATE SEQUENCE t", "SELECT pg_advisory_unlock(1)");
         Eventually.until(
                 "the name is free again",
                 () -> !SourceNames.of(rig.settled().database()).hasRelation("side", "t"));

@@ -41,7 +41,7 @@ record AccessCatalog(
     private static final String THIS_DATABASE = "(SELECT * FROM pg_database WHERE datname = current_database())";
     private static final String OWN_SCHEMAS = "pg_namespace WHERE nspname !~ '^pg_(toast|temp)'";
     private static final String OWN_RELATIONS =
-            "pg_class c WHERE relkind IN ('r', 'p', 'v') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition";
+            "pg_class c WHERE relkind IN ('r', 'p', 'm', 'v') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition";
     private static final String OWN_FUNCTIONS = """
             pg_proc WHERE oid >= 16384 AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
               AND pronamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)')""";

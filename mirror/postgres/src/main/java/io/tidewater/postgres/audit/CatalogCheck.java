@@ -24,7 +24,7 @@ final class CatalogCheck {
     /** @param known by oid */
     List<Finding> next(SourceConnection link, NavigableMap<Long, MirroredTable> known) {
         List<Long> present = link.query("""
-                SELECT oid::bigint FROM pg_class WHERE oid > ?::oid AND oid >= 16384 AND relkind IN ('r', 'p')
+                SELECT oid::bigint FROM pg_class WHERE oid > ?::oid AND oid >= 16384 AND relkind IN ('r', 'p', 'm')
                   AND NOT relispartition AND relpersistence = 'p' ORDER BY oid LIMIT ?""", row -> row.getLong(1), checkedThrough, TABLES_AT_A_TIME);
         boolean atEnd = present.size() < TABLES_AT_A_TIME;
         Set<Long> oids = new TreeSet<>(present);

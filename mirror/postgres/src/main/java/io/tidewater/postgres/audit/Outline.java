@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import io.tidewater.table.schema.MaterializedViews;
 import java.util.stream.Stream;
 
 /**
@@ -94,6 +95,13 @@ record Outline(
             return Optional.of("how it is published");
         }
         return namesake.filter(oid -> oid != known.oid()).map(_ -> "its name");
+    }
+
+    /** @param writers the transactions whose notices may be on their way */
+    boolean mayBeRefreshedUnseen(SourceTable known, Supplier<Set<Long>> writers) {
+        return MaterializedViews.isOne(known.attributes())
+                && !ties.continues(known.ties())
+                && !writers.get().containsAll(ties.published().values());
     }
 
     private boolean keeps(SourceColumn known) {

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import io.tidewater.table.schema.MaterializedViews;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -208,7 +209,7 @@ public final class SourceAuditor implements AutoCloseable {
             if (findings.stream().allMatch(it -> it.damage().isEmpty()) && environment.nanoTime() - rowsDueNanos >= 0) {
                 known.values()
                         .removeIf(table ->
-                                tables.isPending(table) || Refill.isAwaitedIn(table.schema()) || table.isPartial());
+                                tables.isPending(table) || Refill.isAwaitedIn(table.schema()) || table.isPartial() || MaterializedViews.isUnpopulated(table.schema()));
                 findings = Stream.concat(findings.stream(), compareRows(connected, known, position).stream())
                         .toList();
             }

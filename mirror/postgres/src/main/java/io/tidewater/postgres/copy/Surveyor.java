@@ -117,7 +117,7 @@ final class Surveyor implements AutoCloseable {
     private void afterWriters(SourceTable table, CompletableFuture<?> result, Runnable then) {
         later(0, result, () -> {
             if (link().test(
-                            "SELECT bool_or(NOT @mirror@.is_published(leaf::oid)) FROM unnest(?::bigint[]) leaf",
+                            "SELECT bool_or(NOT @mirror@.is_published(leaf::oid) AND NOT @mirror@.is_materialized(leaf::oid)) FROM unnest(?::bigint[]) leaf",
                             Longs.toArray(table.leaves()))) {
                 throw new TableChanged();
             }

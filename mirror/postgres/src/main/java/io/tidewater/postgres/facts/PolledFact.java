@@ -38,7 +38,7 @@ final class PolledFact implements Fact {
                   SELECT oid, relname, relnamespace FROM (
                     SELECT oid, relname, relnamespace, holds_rows, is_partition, count(*) FILTER (WHERE holds_rows) OVER (PARTITION BY relname) AS tables,
                       count(*) FILTER (WHERE is_partition) OVER (PARTITION BY relname) AS partitions
-                    FROM pg_class, CAST(relkind IN ('r', 'p', 'v') AND NOT relispartition AS boolean) holds_rows,
+                    FROM pg_class, CAST(relkind IN ('r', 'p', 'm', 'v') AND NOT relispartition AS boolean) holds_rows,
                       CAST(relkind IN ('r', 'p') AND relispartition AS boolean) is_partition
                     WHERE relpersistence <> 't') relations
                   WHERE CASE WHEN tables > holds_rows::int OR relname LIKE '%$changes' OR relnamespace = to_regnamespace('tidewater')
@@ -132,8 +132,9 @@ final class PolledFact implements Fact {
                   WHERE (relkind IN ('m', 'f') OR relkind = 'r' AND relpersistence = 'u') AND NOT relispartition
                     AND nspname !~ '^tidewater_[0-9a-f]{12}$')
                 SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')),
-                  CASE relkind WHEN 'm' THEN 'a materialized view' WHEN 'f' THEN 'a foreign table' ELSE 'an unlogged table' END
-                FROM relations WHERE @mirror@.excluded_by(oid) IS NULL
+                  CASE relkind WHEN 'm' THEN 'a materialized view that is ' || split_part(@mirror@.obstacle(oid), ' without ', 1)
+                    WHEN 'f' THEN 'a foreign table' ELSE 'an unlogged table' END
+                FROM relations WHERE @mirror@.excluded_by(oid) IS NULL AND (relkind <> 'm' OR @mirror@.obstacle(oid) IS NOT NULL)
                   AND (name !~ (@mirror@.settings() ->> 'include_tables') OR name ~ (@mirror@.settings() ->> 'exclude_tables')) IS NOT TRUE""");
     }
 

@@ -57,7 +57,7 @@ public final class Preview {
     private List<TableSchema> tables() {
         List<TableSchema> tables = new ArrayList<>();
         each(
-                        "SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384 AND NOT relispartition",
+                        "SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p', 'm') AND oid >= 16384 AND NOT relispartition",
                         // Each policy is judged by itself, and not as part of what reads its table.
                         "SELECT @mirror@.describe(id)::jsonb #- '{attributes,restricted}' FROM unnest(?::bigint[]::oid[]) id",
                         SourceTable.class)

@@ -15,7 +15,7 @@ final class Clashes {
                   current_database(), role::regrole)
                 FROM pg_class c, pg_roles me, unnest(ARRAY[relowner, me.oid]) role
                 WHERE rolname = current_user AND NOT rolsuper AND relowner <> me.oid AND CASE
-                  WHEN relkind IN ('r', 'p') AND NOT has_database_privilege(role, current_database(), 'TEMP')
+                  WHEN relkind IN ('r', 'p', 'm') AND NOT has_database_privilege(role, current_database(), 'TEMP')
                   THEN @mirror@.obstacle(c.oid) IS NULL END ORDER BY 1
                 """, row -> row.getString(1));
     }

@@ -153,10 +153,10 @@ public final class Exclusions {
     static List<String> keptOut(SourceConnection link, Setting<String> setting, String pattern) {
         String query = setting.equals(Settings.SOURCE_EXCLUDE_TABLES) ? """
                 SELECT @mirror@.qualified_name(coalesce(pg_partition_root(oid), oid)) FROM pg_class
-                WHERE CASE WHEN relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384
+                WHERE CASE WHEN relkind IN ('r', 'p', 'm') AND relpersistence <> 't' AND oid >= 16384
                   THEN ? = ANY (@mirror@.excluded_by(oid)) END""" : """
                 SELECT @mirror@.qualified_name(oid) || '.' || (hidden).name FROM (
-                  SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384 OFFSET 0) c,
+                  SELECT oid FROM pg_class WHERE relkind IN ('r', 'p', 'm') AND relpersistence <> 't' AND oid >= 16384 OFFSET 0) c,
                   @mirror@.hidden_columns(oid) WHERE ? = ANY ((hidden).patterns)""";
         return link.query(query, row -> row.getString(1), pattern);
     }
@@ -182,18 +182,18 @@ public final class Exclusions {
     /** A sentence each on the tables and the columns that stay out although no pattern names them, if there are any. */
     public static List<String> withheld(SourceConnection link) {
         if (link.test(
-                "SELECT @mirror@.settings() -> 'excluded_columns' = '{}' AND @mirror@.settings() -> 'excluded_tables' = '{}'")) {
+                "SELECT @mirror@.settings() -> 'excluded_columns' = '{}' AND @mirror@.settings() -> 'excluded_tables' = '{}' AND @mirror@.settings() #> '{choice,source.tables}' IS NULL")) {
             return List.of();
         }
         return Stream.of(
                         sentence(link, "tables", Settings.SOURCE_ALLOW_TABLES, """
                         SELECT @mirror@.qualified_name(oid) FROM pg_class
-                        WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 AND NOT @mirror@.is_published(oid)
+                        WHERE CASE WHEN relkind IN ('r', 'p', 'm') AND oid >= 16384 AND NOT @mirror@.is_published(oid)
                           THEN starts_with(@mirror@.obstacle(oid), 'withheld') END ORDER BY 1"""),
                         sentence(link, "columns", Settings.SOURCE_ALLOW_COLUMNS, """
                         SELECT concat_ws('.', nspname, relname, (hidden).name) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
                           @mirror@.hidden_columns(c.oid)
-                        WHERE relkind IN ('r', 'p') AND c.oid >= 16384 AND CASE WHEN NOT named AND NOT allowed THEN @mirror@.obstacle(c.oid) IS NULL END
+                        WHERE relkind IN ('r', 'p', 'm') AND c.oid >= 16384 AND CASE WHEN NOT named AND NOT allowed THEN @mirror@.obstacle(c.oid) IS NULL END
                         ORDER BY 1"""))
                 .flatMap(Optional::stream)
                 .toList();

@@ -32,7 +32,7 @@ public final class IncludedTables {
                     && !alternatives(inForce).contains(alternatives(expression))
                     && !link.test("""
                     SELECT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                      WHERE relkind IN ('r', 'p', 'v') AND NOT relispartition
+                      WHERE relkind IN ('r', 'p', 'm', 'v') AND NOT relispartition
                         AND nspname !~ '^(pg_|information_schema$|tidewater_[0-9a-f]{12}$)' AND nspname || '.' || relname ~ ?)
                     """, expression)) {
                 throw new UserError(

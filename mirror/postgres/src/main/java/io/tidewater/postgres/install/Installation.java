@@ -47,6 +47,7 @@ public final class Installation {
             "exclusions",
             "memory",
             "scope",
+            "materialized",
             "publication",
             "identity",
             "prepare",
@@ -213,7 +214,7 @@ public final class Installation {
         return link.query("""
                         SELECT root::bigint, format('%s is %s.', root::regclass, obstacle) FROM (
                           SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
-                          WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid))
+                          WHERE CASE WHEN relkind IN ('r', 'p', 'm') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid))
                             OR (NOT relispartition AND (@mirror@.identity_clash(oid) IS NOT NULL OR @mirror@.has_virtual_column(oid))) END
                         ) tables(root), @mirror@.obstacle(root) obstacle WHERE obstacle ~ '^(out of reach|in need)'
                         """, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
@@ -234,7 +235,7 @@ public final class Installation {
     /** The database's own tables, mirrored or not. */
     public static List<Long> tables(SourceConnection link) {
         return link.query("""
-                SELECT oid::bigint FROM pg_class WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384
+                SELECT oid::bigint FROM pg_class WHERE CASE WHEN relkind IN ('r', 'p', 'm') AND oid >= 16384
                   THEN @mirror@.obstacle(oid) IS DISTINCT FROM 'internal' END ORDER BY 1
                 """, row -> row.getLong(1));
     }

@@ -117,7 +117,7 @@ public record InstalledSettings(
                     && !link.test("""
                     SELECT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
                       LEFT JOIN pg_attribute ON ? AND attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-                      WHERE relkind IN ('r', 'p') AND NOT relispartition
+                      WHERE relkind IN ('r', 'p', 'm') AND NOT relispartition
                         AND nspname !~ '^(pg_|information_schema$|tidewater_[0-9a-f]{12}$)'
                         AND concat_ws('.', nspname, relname, attname) ~ ?)
                     """, ofColumns, expression)) {

@@ -48,7 +48,7 @@ public final class OwnerSession implements AutoCloseable {
     record Output(String expression, PgType type) {}
 
     private record Access(
-            String relation, String owner, boolean isOwn, boolean ownerSeesAll, Optional<String> missingGrant) {}
+            String relation, String owner, boolean isOwn, boolean ownerSeesAll, Optional<String> missingGrant, String lock) {}
 
     /** One transaction on one table or partition. */
     public final class Visit {
@@ -158,13 +158,13 @@ public final class OwnerSession implements AutoCloseable {
         }
         try {
             // The lock comes before the snapshot, which would see a table that was rewritten after it as empty.
+            // A materialized view's cannot, but the leaf names a file that is older than both.
             link.run(
-                    "BEGIN ISOLATION LEVEL REPEATABLE READ; %s SET LOCAL lock_timeout = %d; LOCK TABLE ONLY %s IN ACCESS SHARE MODE; SAVEPOINT visit"
+                    "BEGIN ISOLATION LEVEL REPEATABLE READ; %s SET LOCAL lock_timeout = %d; %s; SAVEPOINT visit"
                             .formatted(
                                     shared.map(name -> "SET TRANSACTION SNAPSHOT %s;".formatted(Quoting.literal(name)))
                                             .orElse(""),
-                                    patience.toMillis(),
-                                    access.relation()));
+                                    patience.toMillis(), access.lock()));
             if (!link.oneVerbatim(
                     "SELECT to_regclass(%s) = %d::oid AND pg_relation_filenode(%2$d::oid) = %d::oid AND (SELECT relowner = %s::regrole FROM pg_class WHERE oid = %2$d::oid)"
                             .formatted(
@@ -202,8 +202,9 @@ public final class OwnerSession implements AutoCloseable {
                 AND has_table_privilege(relowner, c.oid, 'SELECT'),
               CASE WHEN NOT rolsuper AND NOT (has_database_privilege(relowner, current_database(), 'TEMP')
                 AND has_database_privilege(current_database(), 'TEMP'))
-                THEN format('GRANT TEMPORARY ON DATABASE %%I TO %%s', current_database(), relowner::regrole) END
-            FROM (VALUES (%d::oid)) wanted(id) LEFT JOIN pg_class c ON c.oid = id, pg_roles WHERE rolname = current_user""".formatted(leaf.oid()), row -> {
+                THEN format('GRANT TEMPORARY ON DATABASE %%I TO %%s', current_database(), relowner::regrole) END,
+                  %s(c.oid)
+            FROM (VALUES (%d::oid)) wanted(id) LEFT JOIN pg_class c ON c.oid = id, pg_roles WHERE rolname = current_user""".formatted(link.named("@mirror@.holding_statement"), leaf.oid()), row -> {
             if (row.getString(1) == null) {
                 throw new TableChanged();
             }
@@ -212,7 +213,7 @@ public final class OwnerSession implements AutoCloseable {
                     row.getString(2),
                     row.getBoolean(3),
                     row.getBoolean(4),
-                    Optional.ofNullable(row.getString(5)));
+                    Optional.ofNullable(row.getString(5)), row.getString(6));
         });
     }
 

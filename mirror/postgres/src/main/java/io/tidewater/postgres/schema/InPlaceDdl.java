@@ -189,6 +189,9 @@ public final class InPlaceDdl {
                 catalog.describe(notice, moved, Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of()));
         writtenLeaves.addAll(moved);
         kept.ifPresent(plan -> mendValues(before, plan, notice));
+        known(notice)
+                .filter(table -> table.id() == before.id() && !now.ties().continues(before.source().ties()))
+                .ifPresent(view -> excludeUnseenRefresh(view, replaced));
         boolean emptied = catalog.unexplainedFiles().wereTruncated(replaced)
                 && notice.emptyLeaves().containsAll(replaced);
         known(notice)
@@ -212,6 +215,15 @@ public final class InPlaceDdl {
         known(notice)
                 .filter(table -> usurps && table.id() == before.id())
                 .ifPresent(table -> restartFeed(table, notice));
+    }
+
+    /** A grant or other DDL on a materialized view covers the trace of a refresh that fired no event trigger. */
+    private void excludeUnseenRefresh(MirroredTable view, Set<Long> replaced) {
+        if (replaced.isEmpty()) {
+            catalog.doubt(view, Set.of());
+        } else {
+            catalog.copyAgain(view, MirrorCatalog.MAY_BE_REFRESHED);
+        }
     }
 
     /** Whoever reads the feed by the table's new name holds the rows of the table that had it before. */

@@ -9,7 +9,8 @@ import java.util.Set;
  * What brings a table's changes to the log, as {@code ties} in {@code describe.sql} gives it. If one of them was undone
  * and made again, changes in between may be missing.
  *
- * @param published by table or partition, its entry in the publication; zero for a table without one
+ * @param published by table or partition, its entry in the publication; zero for a table without one. A materialized view
+ *     has the transaction that last refreshed or altered it.
  * @param attached by partition, the transaction that attached it
  * @param toasts by leaf, its table for large values, if it has one; see {@link UnexplainedFiles}
  */

@@ -47,6 +47,9 @@ import org.slf4j.LoggerFactory;
 public final class MirrorCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(MirrorCatalog.class);
 
+    /** Why a materialized view is copied again. */
+    public static final String MAY_BE_REFRESHED = "it has been refreshed, or may have been";
+
     /**
      * What is kept in the store.
      *

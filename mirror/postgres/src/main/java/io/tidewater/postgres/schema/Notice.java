@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import io.tidewater.table.schema.MaterializedViews;
 import org.jspecify.annotations.Nullable;
 
 /** A message that an event trigger or capture wrote to the log, where it stands in commit order. */
@@ -80,6 +81,14 @@ public sealed interface Notice {
                     .flatMap(name -> TimeZones.ofSetting(name, known))
                     .map(ZoneDatabase::selfContained)
                     .orElse(null);
+        }
+
+        /** Whether its own transaction gave a materialized view its {@link LogTies}. A refresh would have said so before. */
+        boolean restampsMaterializedView() {
+            return table.filter(it -> MaterializedViews.isOne(it.attributes()))
+                    .map(it -> it.ties().published().get(oid))
+                    .flatMap(stamp -> origin.filter(it -> (int) it.writer() == stamp.intValue()))
+                    .isPresent();
         }
 
         public Described of(SourceTable other) {

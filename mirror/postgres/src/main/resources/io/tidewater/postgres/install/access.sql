@@ -36,7 +36,7 @@ BEGIN RETURN (
     WHERE (classid, objid, refclassid) = ('pg_policy'::regclass, p.oid, 'pg_class'::regclass))
   SELECT min(reason) FROM (
     SELECT format('it reads %s, which is not mirrored', @mirror@.qualified_name(relation)) FROM uses
-    WHERE CASE WHEN relkind IN ('r', 'p') THEN @mirror@.obstacle(coalesce(pg_partition_root(relation), relation)) ~ '^(excluded|withheld)' END
+    WHERE CASE WHEN relkind IN ('r', 'p', 'm') THEN @mirror@.obstacle(coalesce(pg_partition_root(relation), relation)) ~ '^(excluded|withheld)' END
     UNION ALL SELECT format('it reads the column %s.%s, which is not mirrored', @mirror@.qualified_name(relation), (hidden).name)
     FROM uses, @mirror@.hidden_columns(relation)
     WHERE NOT allowed AND ((hidden).number = part OR @mirror@.has_whole_row(p.polqual::text, relation))

@@ -203,7 +203,7 @@ BEGIN RETURN QUERY
   SELECT oid FROM (SELECT DISTINCT unnest(ARRAY[oid, coalesce(pg_partition_root(oid), oid)]) AS oid FROM affected
   -- It may be newer than this transaction's snapshot.
   WHERE @mirror@.still_exists(oid)
-    AND (SELECT bool_or(relkind IN ('r', 'p', 'f') AND relpersistence <> 't') FROM pg_class c WHERE c.oid = affected.oid) IS NOT FALSE) tables
+    AND (SELECT bool_or(relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't') FROM pg_class c WHERE c.oid = affected.oid) IS NOT FALSE) tables
   -- The command's own table comes first, so that the mirror still knows where a partition's rows are as it comes or goes.
   ORDER BY oid <> coalesce(pg_partition_root(relations[1]), relations[1]);
 END $$;
@@ -212,7 +212,11 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.announce_unless_locked (root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF @mirror@.obstacle(root) IS NULL THEN
-    EXECUTE format('LOCK TABLE %s IN ACCESS SHARE MODE NOWAIT', root::regclass);
+    IF @mirror@.is_materialized(root) THEN
+      PERFORM @mirror@.hold_at_once(root);
+    ELSE
+      EXECUTE format('LOCK TABLE %s IN ACCESS SHARE MODE NOWAIT', root::regclass);
+    END IF;
     PERFORM @mirror@.announce(root);
   END IF;
 EXCEPTION WHEN lock_not_available THEN

@@ -42,13 +42,14 @@ BEGIN
     IF command.classid = 'pg_trigger'::regclass THEN
       named := named || ARRAY(SELECT tgrelid FROM pg_trigger WHERE oid = command.objid AND tgfoid = '@mirror@.guard'::regproc);
     ELSIF tag IN ('GRANT', 'REVOKE') AND command.object_type = 'TABLE' THEN
+      named := @mirror@.restamped_materialized();
       IF tag = 'GRANT' AND strpos(statement, '(') = 0 THEN EXIT; END IF;
       -- The command names no table. Privileges on a column are in a row that this transaction has just written.
-      RETURN ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE (attacl IS NOT NULL OR tag = 'REVOKE') AND xmin = ANY (ARRAY(
+      RETURN named || ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE (attacl IS NOT NULL OR tag = 'REVOKE') AND xmin = ANY (ARRAY(
         SELECT unnest(@mirror@.own_transactions()))));
-    ELSIF tag IN ('COMMENT', 'SECURITY LABEL') THEN
+    ELSIF tag IN ('COMMENT', 'SECURITY LABEL', 'REFRESH MATERIALIZED VIEW') OR command.objid = to_regclass('@mirror@.secret') THEN
       CONTINUE;
-    ELSIF command.classid = 'pg_class'::regclass AND command.object_type ~ 'table|^composite' THEN
+    ELSIF command.classid = 'pg_class'::regclass AND command.object_type ~ 'table|^composite|^materialized' THEN
       named := named || command.objid;
     ELSIF command.object_type = 'index' AND tag = 'ALTER INDEX' THEN
       named := named || ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = command.objid AND indisprimary);
@@ -96,7 +97,7 @@ DECLARE
   named oid[] := '{}';
 BEGIN
   FOR dropped IN SELECT * FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary LOOP
-    IF dropped.object_type = 'table' THEN
+    IF dropped.object_type IN ('table', 'materialized view') THEN
       PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', dropped.objid::bigint, 'writer', pg_current_xact_id()::text::bigint));
     ELSIF dropped.object_type IN ('table column', 'composite type column') THEN
       named := named || dropped.objid || @mirror@.users_of(ARRAY(SELECT reltype FROM pg_class WHERE oid = dropped.objid));
@@ -121,7 +122,7 @@ DECLARE name name;
 BEGIN
   FOR name IN SELECT DISTINCT relname FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON c.oid = objid
     WHERE classid = 'pg_class'::regclass AND relpersistence <> 't' AND EXISTS (SELECT FROM pg_class other
-      WHERE other.relname = c.relname AND other.oid <> c.oid AND (other.relkind IN ('r', 'p', 'v') OR c.relkind IN ('r', 'p', 'v')))
+      WHERE other.relname = c.relname AND other.oid <> c.oid AND (other.relkind IN ('r', 'p', 'm', 'v') OR c.relkind IN ('r', 'p', 'm', 'v')))
   LOOP
     IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
     PERFORM @mirror@.emit(json_build_object('kind', 'hiding', 'writer', pg_current_xact_id()::text::bigint, 'namespace', nspname, 'name', relname))
@@ -237,6 +238,7 @@ BEGIN
   END IF;
   IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'unlogged|expression' THEN PERFORM @mirror@.check_stood_aside(); END IF;
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
+  IF event = 'ddl_command_end' AND tag = 'REFRESH MATERIALIZED VIEW' THEN PERFORM @mirror@.announce_refresh(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE', 'CREATE TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_routines(statement); END IF;

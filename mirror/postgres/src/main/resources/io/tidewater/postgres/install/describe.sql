@@ -23,11 +23,13 @@ BEGIN RETURN (SELECT coalesce(json_object_agg(oid, relfilenode::bigint), '{}') F
 END $$;
 
 -- The rows of the catalog through which a table's changes reach the log. One that is removed and put back is another row.
+-- For a materialized view that is its row in pg_class, which every refresh writes, a concurrent one too.
 CREATE OR REPLACE FUNCTION @mirror@.ties (root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE parts oid[] := @mirror@.parts(root);
 BEGIN RETURN (
   SELECT json_build_object(
-    'published', jsonb_build_object(root, 0) || (SELECT coalesce(jsonb_object_agg(relation, id::bigint), '{}') FROM @mirror@.memberships(parts)),
+    'published', jsonb_build_object(root, (SELECT coalesce(max(xmin::text::bigint), 0) FROM pg_class WHERE oid = root AND relkind = 'm'))
+      || (SELECT coalesce(jsonb_object_agg(relation, id::bigint), '{}') FROM @mirror@.memberships(parts)),
     'attached', (SELECT coalesce(jsonb_object_agg(inhrelid, xmin::text::bigint), '{}')
       FROM pg_inherits WHERE inhrelid = ANY (parts) AND inhrelid <> root),
     'toasts', (SELECT coalesce(jsonb_object_agg(oid, reltoastrelid::bigint), '{}') FROM pg_class WHERE oid = ANY (parts) AND reltoastrelid <> 0))
@@ -139,6 +141,7 @@ BEGIN
 END $$;
 
 -- What hides part of a table from some roles. A parent's counts, since its children are read through it.
+-- A materialized view holds what its owner could see at its last refresh, which may be what any policy hides.
 CREATE OR REPLACE FUNCTION @mirror@.restriction (root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   WITH RECURSIVE line(oid) AS (SELECT root UNION SELECT inhparent FROM line JOIN pg_inherits ON inhrelid = oid)
@@ -147,6 +150,7 @@ BEGIN RETURN (
     WHEN EXISTS (SELECT FROM pg_attribute, aclexplode(attacl)
         WHERE attrelid = ANY (ARRAY(SELECT oid FROM line)) AND NOT attisdropped AND privilege_type = 'SELECT')
       THEN 'column privileges'
+    WHEN @mirror@.is_materialized(root) THEN 'a materialized view''s privileges'
   END);
 END $$;
 
@@ -174,8 +178,10 @@ BEGIN RETURN (
     'partitions', CASE WHEN c.relkind = 'p' THEN @mirror@.partitions(root) END,
     'attributes', json_strip_nulls(json_build_object('restricted', @mirror@.restriction(root),
       'catalog', nullif(json_strip_nulls(json_build_object('relkind', nullif(c.relkind, 'r'), 'relchecks', nullif(c.relchecks, 0)::text,
+        'relispopulated', nullif(c.relispopulated, true)::text,
         'relrowsecurity', nullif(c.relrowsecurity, false)::text, 'relforcerowsecurity', nullif(c.relforcerowsecurity, false)::text))::text, '{}'),
       'oid', root::text, 'partitioned', CASE WHEN c.relkind = 'p' THEN 'true' END,
+      'materialized', CASE WHEN c.relkind <> 'm' THEN NULL WHEN c.relispopulated THEN 'populated' ELSE 'unpopulated' END,
       'excluded', excluded, 'places', CASE WHEN excluded IS NOT NULL THEN @mirror@.places(root)::text END,
       'naming', (SELECT json_agg(json_build_object('id', attnum, 'name', attname, 'type', described ->> 'type_name', 'not_null', described -> 'not_null') ORDER BY attnum)::text
         FROM @mirror@.allowed_columns(root) a, @mirror@.describe_column(a) described WHERE @mirror@.names_objects(atttypid)),

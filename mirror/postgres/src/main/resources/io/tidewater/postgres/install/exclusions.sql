@@ -106,6 +106,7 @@ END $$;
 -- Whether a table stays out although no exclusion names it now.
 CREATE OR REPLACE FUNCTION @mirror@.is_withheld (root oid, name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
+  IF @mirror@.is_materialized(root) THEN RETURN @mirror@.withholds_materialized(root); END IF;
   IF NOT @mirror@.excludes_anything() THEN RETURN false; END IF;
   IF @mirror@.allowances('tables', NULL, ARRAY[name], true) <> '{}' THEN RETURN false; END IF;
   RETURN @mirror@.table_allowances(root) = '{}' OR EXISTS (
@@ -198,7 +199,7 @@ CREATE OR REPLACE FUNCTION @mirror@.hidden_columns (root oid) RETURNS TABLE (hid
 BEGIN
   IF NOT @mirror@.excludes_anything() THEN RETURN; END IF;
   RETURN QUERY SELECT j.hidden, j.named, mirrored FROM @mirror@.judge_columns(root, false) j
-  WHERE (NOT mirrored OR (j.hidden).patterns <> '{}') AND EXISTS (SELECT FROM pg_class WHERE oid = root AND relkind IN ('r', 'p'));
+  WHERE (NOT mirrored OR (j.hidden).patterns <> '{}') AND EXISTS (SELECT FROM pg_class WHERE oid = root AND relkind IN ('r', 'p', 'm'));
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.has_rows (relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
@@ -330,7 +331,7 @@ BEGIN
       SELECT number FROM @mirror@.refilled_columns(root) WHERE @mirror@.is_own_stamp(stamp, @mirror@.own_transactions())));
   IF recomputed IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, jsonb_build_object('hidden', recomputed)::text]))
-  FROM unnest(@mirror@.parts(root)) part JOIN pg_class c ON c.oid = part WHERE relkind <> 'f' AND @mirror@.owns(part);
+  FROM unnest(@mirror@.parts(root)) part JOIN pg_class c ON c.oid = part WHERE relkind IN ('r', 'p') AND @mirror@.owns(part);
 END $$;
 
 -- Warns of the columns that this transaction has written and that stay out, although no exclusion names them.

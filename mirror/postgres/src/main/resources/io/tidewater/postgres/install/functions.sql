@@ -131,7 +131,7 @@ BEGIN
       SELECT 'pg_proc'::regclass, target, 0 UNION SELECT next.* FROM reach, @mirror@.may_use(reach.catalog, reach.object) next),
     relations AS MATERIALIZED (SELECT oid, relkind FROM pg_class WHERE oid = ANY (ARRAY(SELECT object FROM reach WHERE catalog = 'pg_class'::regclass))),
     routines AS MATERIALIZED (SELECT * FROM pg_proc WHERE oid = ANY (ARRAY(SELECT object FROM reach WHERE catalog = 'pg_proc'::regclass))),
-    tables AS MATERIALIZED (SELECT oid FROM relations WHERE relkind IN ('r', 'p') AND oid >= 16384)
+    tables AS MATERIALIZED (SELECT oid FROM relations WHERE relkind IN ('r', 'p', 'm') AND oid >= 16384)
     SELECT min(reason) FROM (
       SELECT format('it may read %s, which is not mirrored', @mirror@.qualified_name(oid)) FROM tables
       WHERE @mirror@.obstacle(coalesce(pg_partition_root(oid), oid)) ~ '^(excluded|withheld)'

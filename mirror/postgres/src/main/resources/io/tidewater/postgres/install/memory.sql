@@ -25,7 +25,7 @@ CREATE OR REPLACE FUNCTION @mirror@.present_tables () RETURNS TABLE (id oid, nam
   SELECT c.oid, nspname || '.' || relname, (SELECT coalesce(jsonb_agg(CASE WHEN NOT attisdropped THEN attname END ORDER BY attnum), '[]')
     FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND c.oid >= 16384 AND nspname !~ '^tidewater_[0-9a-f]{12}$'
+  WHERE relkind IN ('r', 'p', 'm') AND relpersistence <> 't' AND c.oid >= 16384 AND nspname !~ '^tidewater_[0-9a-f]{12}$'
 $$;
 
 -- A table's entry, apart from its names. A partition is allowed with its root, unless it came with rows of its own.
@@ -184,7 +184,7 @@ BEGIN
   END IF;
 END $$;
 
--- Records the settings. The first exclusion allows all that is there.
+-- Records the settings. The first exclusion allows all the tables that are there.
 CREATE OR REPLACE FUNCTION @mirror@.configure (wanted jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   former jsonb := @mirror@.settings();
@@ -208,7 +208,7 @@ BEGIN
   IF in_copy THEN PERFORM @mirror@.keep('remembered', @mirror@.located(@mirror@.remembered(), false, true)); END IF;
   IF former ->> 'allow_list' IS NULL AND @mirror@.excludes_anything() THEN
     PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, coalesce(@mirror@.recorded(id), '{}')
-      || jsonb_build_object('allowed_by', ARRAY[''], 'columns', columns)), '{}')) FROM @mirror@.present_tables();
+      || jsonb_build_object('allowed_by', ARRAY[''], 'columns', columns)), '{}')) FROM @mirror@.present_tables() WHERE NOT @mirror@.is_materialized(id);
   END IF;
   PERFORM @mirror@.remember(true);
 END $$;

@@ -12,7 +12,7 @@ CREATE OR REPLACE FUNCTION @mirror@.watched () RETURNS TABLE (id oid, root oid, 
   SELECT oid, root, (root::bigint % 31)::int, concat(oid, ' ', xmin, ' ', relnamespace::regnamespace) FROM (
     SELECT oid, xmin, relnamespace,
       CASE WHEN relkind = 'c' THEN 0 WHEN relkind = 'v' THEN 3 WHEN relispartition THEN coalesce(pg_partition_root(oid), oid) ELSE oid END AS root
-    FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f', 'c', 'v') AND relpersistence <> 't') relations
+    FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f', 'c', 'v') AND relpersistence <> 't') relations
 $$;
 
 -- It claims to be immutable, so that a statement's result changes exactly when PostgreSQL plans it anew.

@@ -35,7 +35,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.hold (root regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE name text := root;
 BEGIN
-  PERFORM @mirror@.run_with(root, 'SELECT', format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', name));
+  PERFORM @mirror@.run_with(root, 'SELECT', @mirror@.holding_statement(root));
   IF name <> root::text THEN RAISE undefined_table; END IF;
 EXCEPTION WHEN undefined_table OR invalid_schema_name OR syntax_error THEN
   RAISE lock_not_available USING MESSAGE = format('table %s was renamed or dropped while Tidewater waited for it', name);
@@ -74,7 +74,7 @@ BEGIN
   PERFORM @mirror@.note_empty_partitions(root);
   obstacle := @mirror@.obstacle(root);
   wanted := obstacle IS NULL;
-  IF obstacle = 'internal' THEN RETURN; END IF;
+  IF obstacle = 'internal' OR wanted AND @mirror@.is_materialized(root) THEN RETURN; END IF;
   mark := @mirror@.begin_own_ddl();
   published := @mirror@.is_published(root);
   IF wanted AND NOT published THEN
@@ -101,7 +101,7 @@ BEGIN
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
     divergent := ARRAY(SELECT unnest(@mirror@.divergent_partitions(root)) EXCEPT SELECT unnest(parts));
   END IF;
-  FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind <> 'f' AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
+  FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind IN ('r', 'p') AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
     note := @mirror@.note_denials(part.oid, CASE WHEN part.oid = root THEN parts[2:] || divergent ELSE '{}' END, arrivals, @mirror@.note(part.oid));
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
       note := @mirror@.fit_identity(root, part, wanted, full_may_stay, note);

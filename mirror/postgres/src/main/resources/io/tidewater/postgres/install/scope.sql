@@ -13,7 +13,7 @@ $$;
 -- The tables that hold a table's rows: its partitions, or itself. One that is being detached is its own root.
 CREATE OR REPLACE FUNCTION @mirror@.leaves (root oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE ROWS 10 AS $$
 BEGIN
-  RETURN QUERY SELECT oid FROM pg_class WHERE oid = root AND relkind = 'r';
+  RETURN QUERY SELECT oid FROM pg_class WHERE oid = root AND relkind IN ('r', 'm');
   IF NOT FOUND AND pg_partition_root(root) = root THEN
     RETURN QUERY WITH RECURSIVE tree(oid, relkind) AS (
       SELECT root, 'p'::"char"
@@ -114,7 +114,7 @@ CREATE OR REPLACE FUNCTION @mirror@.irregular_tables () RETURNS TABLE (relation 
   SELECT oid, 'unlogged or foreign, so its changes are not in the log', xmin FROM pg_class
   WHERE oid >= 16384 AND (relkind = 'f' OR relkind = 'r' AND relpersistence = 'u')
   UNION ALL SELECT c.oid, format('stored by the access method %I, whose changes may not be in the log', amname), c.xmin
-  FROM pg_class c JOIN pg_am am ON am.oid = relam WHERE relkind = 'r' AND amhandler <> 'heap_tableam_handler'::regproc
+  FROM pg_class c JOIN pg_am am ON am.oid = relam WHERE relkind IN ('r', 'm') AND amhandler <> 'heap_tableam_handler'::regproc
   UNION ALL SELECT inhparent, 'inherited from, so a query of it would miss the rows of its children', i.xmin
   FROM pg_class parent JOIN pg_inherits i ON inhparent = parent.oid JOIN pg_class child ON child.oid = inhrelid
   WHERE parent.relkind = 'r' AND parent.relhassubclass AND child.relpersistence <> 't'
@@ -132,7 +132,7 @@ DECLARE
 BEGIN
   SELECT nspname || '.' || relname INTO name
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE c.oid = root AND relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't'
+  WHERE c.oid = root AND relkind IN ('r', 'p', 'm') AND NOT relispartition AND relpersistence <> 't'
     AND nspname !~ '^(pg_|information_schema$|tidewater_[0-9a-f]{12}$)'
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = root AND deptype = 'e');
   IF NOT FOUND THEN

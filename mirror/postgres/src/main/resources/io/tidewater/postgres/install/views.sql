@@ -10,10 +10,11 @@ BEGIN RETURN EXISTS (
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND deptype = 'e'));
 END $$;
 
--- What a view's query uses, apart from PostgreSQL's own objects.
+-- What a view's query uses, apart from PostgreSQL's own objects. A materialized view that is mirrored counts as a table.
 CREATE OR REPLACE FUNCTION @mirror@.view_uses (target oid) RETURNS TABLE (catalog regclass, object oid, part integer) LANGUAGE sql STABLE AS $$
   SELECT refclassid, refobjid, refobjsubid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
   WHERE ev_class = target AND rulename = '_RETURN' AND (refclassid, refobjid) <> ('pg_class'::regclass, target)
+    AND CASE WHEN @mirror@.is_materialized(target) THEN @mirror@.obstacle(target) IS NOT NULL ELSE true END
 $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.has_whole_row (tree text, relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
@@ -76,7 +77,7 @@ BEGIN RETURN QUERY
   WITH RECURSIVE below(relation) AS (
     SELECT unnest(targets) UNION SELECT object FROM below, @mirror@.view_uses(relation) WHERE catalog = 'pg_class'::regclass),
   uses AS MATERIALIZED (SELECT relation AS view, object, part FROM below, @mirror@.view_uses(relation) WHERE catalog = 'pg_class'::regclass),
-  tables AS MATERIALIZED (SELECT relation FROM below WHERE (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)),
+  tables AS MATERIALIZED (SELECT relation FROM below WHERE (SELECT relkind IN ('r', 'p', 'm') FROM pg_class WHERE oid = relation)),
   parts(object, number, name) AS MATERIALIZED (
     SELECT relation, NULL, @mirror@.qualified_name(relation) FROM tables
     WHERE @mirror@.obstacle(coalesce(pg_partition_root(relation), relation)) ~ '^(excluded|withheld)'

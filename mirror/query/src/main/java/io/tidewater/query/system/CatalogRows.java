@@ -36,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import io.tidewater.table.schema.MaterializedViews;
 import org.jspecify.annotations.Nullable;
 
 /** Describes, in PostgreSQL's catalog tables, the relations that one user may read. Each part is built when it is first asked for. Any thread may call. */
@@ -110,6 +111,7 @@ public final class CatalogRows {
         this.path = path;
         tables = namespace.tables().stream()
                 .filter(table -> rights.allows(table, Rights.Use.QUERY))
+                .filter(table -> !(forDump && MaterializedViews.isUnpopulated(table)))
                 .toList();
         feeds = namespace.tables().stream()
                 .filter(table -> rights.allows(table, Rights.Use.FEED))
@@ -318,7 +320,7 @@ public final class CatalogRows {
                 .with("name", view.name().name()));
     }
 
-    /** Tools expect every view to have a definition, so a feed has a comment. */
+    /** Tools expect every view to have a definition, so a feed has a comment, and so has a materialized view. */
     private void addViewQueries(SystemRows out) {
         ownViews.forEach(view -> out.add()
                 .with("oid", Part.TABLE.oid(view.id()))
@@ -327,6 +329,8 @@ public final class CatalogRows {
                 .with("oid", Part.TABLE.oid(view.id()))
                 .with("query", namespace.views().query(view).orElse(null)));
         feeds.forEach(table -> out.add().with("oid", Part.FEED.oid(table)).with("query", "/* a change feed */"));
+        tables.stream().filter(table -> MaterializedViews.isOne(table.attributes()))
+           .forEach(table -> out.add().with("oid", Part.TABLE.oid(table)).with("query", "/* its query is not mirrored */"));
     }
 
     /** By oid, for the views that have any. */

@@ -583,8 +583,7 @@ public final class RelationNamespace {
             throw new PgException(
                             SqlState.UNDEFINED_TABLE,
                             "relation \"%s.%s\" exists at the source but is not mirrored, since it is %s"
-                                    .formatted(schema, name, kind))
-                    .withDetail("PostgreSQL does not log its changes.");
+                                    .formatted(schema, name, kind));
         });
     }
 

@@ -21,7 +21,7 @@ FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 WHERE
-  c.relkind NOT IN ('i', 'c');
+  c.relkind NOT IN ('i', 'c', 'm');
 
 CREATE VIEW information_schema.views AS
 SELECT
@@ -129,7 +129,7 @@ FROM
   LEFT JOIN pg_catalog.tidewater_generations g ON g.relation = a.attrelid
   AND g.number = a.attnum
 WHERE
-  c.relkind NOT IN ('i', 'c')
+  c.relkind NOT IN ('i', 'c', 'm')
   AND NOT EXISTS (
     SELECT
     FROM
@@ -398,7 +398,7 @@ FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 WHERE
-  relkind NOT IN ('i', 'c')
+  relkind NOT IN ('i', 'c', 'm')
   AND has_table_privilege(c.oid, 'SELECT');
 
 CREATE VIEW information_schema.role_table_grants AS

@@ -136,8 +136,6 @@ CREATE TABLE pg_catalog.pg_inherits ();
 
 CREATE TABLE pg_catalog.pg_language (lanowner oid DEFAULT 10);
 
-CREATE TABLE pg_catalog.pg_matviews ();
-
 CREATE TABLE pg_catalog.pg_opclass ();
 
 CREATE TABLE pg_catalog.pg_partitioned_table ();
@@ -195,6 +193,20 @@ FROM
 WHERE
   c.relkind = 'v';
 
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT
+  n.nspname AS schemaname,
+  c.relname AS matviewname,
+  'tidewater'::name AS matviewowner,
+  c.relhasindex AS hasindexes,
+  c.relispopulated AS ispopulated,
+  pg_get_viewdef(c.oid) AS definition
+FROM
+  pg_catalog.pg_class c
+  JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+WHERE
+  c.relkind = 'm';
+
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT
   schema_name AS schemaname,
@@ -218,7 +230,7 @@ FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 WHERE
-  c.relkind IN ('r', 'p');
+  c.relkind IN ('r', 'p', 'm');
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import io.tidewater.table.schema.MaterializedViews;
 import java.util.function.UnaryOperator;
 
 /**
@@ -121,6 +122,9 @@ public final class ExactReader {
 
     /** The same for the rows that pass a filter. */
     public RowDigest digest(Snapshot snapshot, TableSchema table, Filter rows) {
+        if (MaterializedViews.isUnpopulated(table)) {
+            return RowDigest.EMPTY;
+        }
         List<Integer> columns = table.sourceColumns().stream().map(Column::id).toList();
         Scan scan = snapshot.scan(List.of(ScanRequest.of(table.id(), columns, rows)), Cancellation.NONE)
                 .getFirst();

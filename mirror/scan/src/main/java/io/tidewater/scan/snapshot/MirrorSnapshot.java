@@ -53,6 +53,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import io.tidewater.table.schema.MaterializedViews;
 import java.util.stream.LongStream;
 
 /** A version's target tables and the spans that follow them. Making one costs nothing: tables' parts are listed on first use. */
@@ -255,7 +256,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
         if (schemas.copying().contains(table.id())) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
-                    "table \"%s\" is still being copied from the source".formatted(table.name()));
+                    "%s \"%s\" is still being copied from the source".formatted(MaterializedViews.isOne(table.attributes()) ? "materialized view" : "table", table.name()));
         }
         caches.of(table.id()).noteQuery();
         return request.feed() ? listFeed(request, cancellation) : parts(table.id());

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import io.tidewater.table.schema.MaterializedViews;
 import java.util.TreeSet;
 
 /**
@@ -79,6 +80,9 @@ public record Schemas(
     /** The request's table, unless the request needs a column that awaits its {@link Refill}, or rows of a {@link Gap}. */
     TableSchema table(ScanRequest request) {
         TableSchema table = table(request.tableId());
+        if (!request.feed() && MaterializedViews.isUnpopulated(table)) {
+            throw new ReadException(ReadException.Reason.INCOMPLETE, "materialized view \"%s\" has not been populated".formatted(table.name()));
+        }
         if (!request.feed() && !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,

@@ -45,7 +45,7 @@ public final class Refill {
                 table.name(),
                 table.columns().stream().map(it -> cleared(it, it.nullable())).toList(),
                 table.keyColumnIds(),
-                Gap.listedIn(Gap.trusting(table).attributes(), List.of()));
+                MaterializedViews.asTable(Gap.listedIn(Gap.trusting(table).attributes(), List.of())));
     }
 
     private static Column with(Column column, boolean nullable, Attributes mark) {

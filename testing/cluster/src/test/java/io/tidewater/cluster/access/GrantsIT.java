@@ -83,7 +83,7 @@ class GrantsIT {
                 CREATE TABLE crm.years (id int PRIMARY KEY) PARTITION BY LIST (id);
                 CREATE TABLE crm.year_1 PARTITION OF crm.years FOR VALUES IN (1);
                 CREATE VIEW crm.unrestorable_part AS TABLE crm.year_1;
-                CREATE MATERIALIZED VIEW crm.kept AS TABLE crm.notes;
+                CREATE MATERIALIZED VIEW crm.kept AS TABLE crm.notes WITH NO DATA;
                 CREATE VIEW crm.unrestorable AS TABLE crm.kept;
                 CREATE VIEW crm.unrestorable_too AS TABLE crm.unrestorable;
                 CREATE TYPE crm.unused AS ENUM ('x'); CREATE DOMAIN idle AS int;

@@ -54,7 +54,7 @@ class ToolsIT {
                 "source.exclude_columns=patients.history",
                 "source.exclude_tables=reports.drafts",
                 "companion.programs=off",
-                "source.allow_tables=past.*");
+                "source.allow_tables=past.*,monthly");
         cluster.awaitPostgres();
         owner = cluster.addresses().variables().get("TIDEWATER_LIVE_URL").replace("/live", "/shop");
         ana = cluster.run("user add", "ana", "notes", "ledger")
@@ -245,8 +245,33 @@ class ToolsIT {
     }
 
     @Test
+    void aMaterializedViewNeverShowsItsOldRowsAfterARefresh() throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection mirror = cluster.mirror("live")) {
+            var read = Probe.of("SELECT max(made) FROM over_monthly");
+            for (String how : List.of("monthly WITH NO DATA", "monthly", "CONCURRENTLY monthly")) {
+                update(source, "REFRESH MATERIALIZED VIEW " + how);
+                update(mirror, "SET tidewater.min_position = " + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst());
+                Object expected = rowsOrState(Answer.of(source, read));
+                Eventually.until("it is copied", () -> {
+                    Object ours = rowsOrState(Answer.of(mirror, read));
+                    assertThat(ours).isIn("55000", expected);
+                    return ours.equals(expected);
+                });
+                String listed = "SELECT ispopulated, relkind FROM pg_matviews JOIN pg_class ON relname = matviewname WHERE relname = 'monthly'";
+                assertThat(rows(mirror, listed)).isEqualTo(rows(source, listed));
+            }
+            cluster.run("user grant", "ana", "monthly").succeeded();
+            assertThat(psql(ana, "TABLE monthly").err()).contains("42501");
+            update(source, "GRANT SELECT ON monthly TO ana");
+            Eventually.until("the grant arrives", () -> psql(ana, "SELECT id FROM monthly").out().equals("1\n"));
+        }
+    }
+
+    @Test
     void whatCannotBeServedSaysWhy() {
-        assertThat(psql(owner, "TABLE monthly").err()).contains("is not mirrored, since it is a materialized view");
+        assertThat(psql(owner, "TABLE histories").err()).contains("is not mirrored, since it is a materialized view that is withheld");
+        assertThat(psql(owner, "TABLE reports.events_rest").err()).contains("is not mirrored, since it is an unlogged table");
         assertThat(psql(owner, "TABLE spread_0").err()).contains("0A000", "hash");
         assertThat(psql(owner, "SELECT * FROM JSON_TABLE('[]', '$[*]' COLUMNS (n int)) t")
                         .err())

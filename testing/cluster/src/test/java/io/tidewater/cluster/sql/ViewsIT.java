@@ -217,7 +217,7 @@ class ViewsIT {
         change("""
                 CREATE SCHEMA first; CREATE SCHEMA second;
                 CREATE VIEW first.twin AS SELECT 1 AS n; CREATE TABLE second.twin (n int);
-                CREATE VIEW second.shaded AS SELECT 1 AS n; CREATE MATERIALIZED VIEW first.shaded AS SELECT 2 AS n;
+                CREATE VIEW second.shaded AS SELECT 1 AS n; CREATE UNLOGGED TABLE first.shaded AS SELECT 2 AS n;
                 CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF parted DEFAULT;
                 INSERT INTO parted VALUES (1); CREATE VIEW only_root AS SELECT count(*) FROM ONLY parted;
                 CREATE VIEW mails AS SELECT count(DISTINCT mail) AS kinds, count(*) FILTER (WHERE mail = 'p1@X') AS odd FROM people""");

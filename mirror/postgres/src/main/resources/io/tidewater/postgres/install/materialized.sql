@@ -1,0 +1,51 @@
+-- A materialized view is mirrored as a table without a key. Its rows are never in the log, so each refresh has it copied again.
+-- It can be neither published nor given a trigger, and needs no preparing.
+CREATE OR REPLACE FUNCTION @mirror@.is_materialized (relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'm');
+END $$;
+
+-- Nothing records what its last refresh read: the views and functions behind it may have been replaced since.
+-- So once the settings leave anything out, it stays out too, unless they spell out its name.
+CREATE OR REPLACE FUNCTION @mirror@.withholds_materialized (relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  choice jsonb := @mirror@.settings() -> 'choice';
+  allowed text := choice ->> 'source.allow_tables';
+BEGIN
+  IF NOT @mirror@.excludes_anything() THEN
+    IF NOT choice ? 'source.tables' THEN RETURN false; END IF;
+    allowed := concat_ws(',', allowed, choice ->> 'source.tables');
+  END IF;
+  RETURN NOT EXISTS (SELECT FROM pg_class, string_to_table(allowed, ',') item
+    WHERE oid = relation AND btrim(item) IN (relname::text, @mirror@.qualified_name(relation)));
+END $$;
+
+-- LOCK refuses a materialized view. Parsing a query locks it, and one that is unused is never planned, so none of its owner's code runs.
+CREATE OR REPLACE FUNCTION @mirror@.holding_statement (relation regclass) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format(CASE WHEN @mirror@.is_materialized(relation) THEN 'WITH unused AS (SELECT FROM %s) SELECT'
+    ELSE 'LOCK TABLE ONLY %s IN ACCESS SHARE MODE' END, relation)
+$$;
+
+-- Stands in for NOWAIT.
+CREATE OR REPLACE FUNCTION @mirror@.hold_at_once (relation regclass) RETURNS void LANGUAGE plpgsql
+SET
+  lock_timeout = '1ms' AS $$
+BEGIN PERFORM @mirror@.hold(relation);
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.announce_refresh () RETURNS void LANGUAGE plpgsql AS $$
+DECLARE relation oid;
+BEGIN
+  IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
+  FOR relation IN SELECT objid FROM pg_event_trigger_ddl_commands() WHERE object_type = 'materialized view' LOOP
+    PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', relation::bigint));
+    -- An old snapshot may not show it.
+    PERFORM @mirror@.announce(relation) WHERE @mirror@.obstacle(relation) IS NULL OR @mirror@.has_old_snapshot();
+  END LOOP;
+END $$;
+
+-- Those whose rows in pg_class this transaction has written. Far fewer relations have a rule than such a row.
+CREATE OR REPLACE FUNCTION @mirror@.restamped_materialized () RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384 AND (SELECT bool_or(CASE WHEN relkind = 'm'
+  THEN c.xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))) END)
+  FROM pg_class c WHERE c.oid = ev_class AND relnamespace <> '@mirror@'::regnamespace));
+END $$;

@@ -1,0 +1,177 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+@Slow
+class MaterializedViewTest extends OnEachVersion {
+    private static final String SCHEMA = """
+            CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a'), (2, 'b');
+            CREATE MATERIALIZED VIEW m AS TABLE t; CREATE UNIQUE INDEX ON m (id)""";
+    private static final String CHANGE = "UPDATE t SET v = v || 'x'";
+    private static final String REFRESH = "REFRESH MATERIALIZED VIEW m";
+    private static final String CONCURRENTLY = "REFRESH MATERIALIZED VIEW CONCURRENTLY m";
+
+    @Test
+    void everyRefreshClosesTheViewAtItsCommitAndHasItCopied() {
+        Roles.install(rig, false);
+        Roles.as(rig, "owner", SCHEMA);
+        rig.startCapture();
+        Eventually.until("the first copy is done", () -> rig.report().serving());
+        rig.assertMirrored();
+        for (String refresh : List.of(
+                REFRESH,
+                CONCURRENTLY,
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; %s; COMMIT".formatted(CONCURRENTLY),
+                "DO $$ BEGIN %s; EXCEPTION WHEN division_by_zero THEN END $$".formatted(CONCURRENTLY),
+                "GRANT SELECT ON m TO stranger; %s; %s; %1$s".formatted(CONCURRENTLY, CHANGE),
+                rig.asUnannounced(REFRESH),
+                rig.asUnannounced(CONCURRENTLY))) {
+            rig.sql(CHANGE, refresh + "; " + CHANGE);
+            assertNoOldRowsAt(rig.endOfLog());
+        }
+        rig.assertDigestsMatch();
+    }
+
+    @Test
+    void aRefreshIsFollowedThoughCaptureIsDownOrRestartsDuringItsCopy() throws IOException {
+        rig.sql(SCHEMA);
+        rig.start();
+        for (String refresh : List.of(REFRESH, rig.asUnannounced(CONCURRENTLY))) {
+            rig.stopCapture();
+            rig.sql(CHANGE, refresh, CHANGE);
+            long place = rig.endOfLog();
+            rig.startCapture();
+            assertNoOldRowsAt(place);
+        }
+        rig.sql("INSERT INTO t SELECT g, repeat('x', 1900) FROM generate_series(3, 10000) g");
+        CopyGate gate = rig.holdCopy("m", 1000);
+        rig.sql(REFRESH);
+        rig.awaitCopiedRows(1);
+        rig.stopCapture();
+        rig.sql("UPDATE t SET v = 'new' WHERE id % 1000 = 5; DELETE FROM t WHERE id = 6", CONCURRENTLY);
+        gate.open();
+        long place = rig.endOfLog();
+        rig.startCapture();
+        assertNoOldRowsAt(place);
+    }
+
+    @Test
+    void aViewWithNoDataCannotBeReadAndPassesVerify() {
+        rig.sql("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE former ()");
+        rig.sql("CREATE MATERIALIZED VIEW m AS SELECT 'sad'::mood WITH NO DATA");
+        rig.start();
+        assertUnpopulated("m");
+        rig.sql(REFRESH);
+        rig.assertMirrored();
+        rig.sql(REFRESH + " WITH NO DATA");
+        assertUnpopulated("m");
+        rig.sql("ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'", "DROP TABLE former; ALTER TABLE m RENAME TO former");
+        assertUnpopulated("former");
+    }
+
+    @Test
+    void grantsRenamesAndRefreshesThatDoNotCommitCostNoCopy() throws SQLException {
+        rig.sql(SCHEMA);
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "m").id();
+        try (Connection other = rig.connect();
+                var statement = other.createStatement()) {
+            statement.execute("BEGIN; " + REFRESH);
+            rig.sql(CHANGE);
+            assertThat(rig.contents()).containsEntry("m", List.of("1|a", "2|b"));
+        }
+        rig.sql(
+                "ANALYZE m",
+                "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC",
+                "REVOKE ALL ON m FROM PUBLIC",
+                "CREATE INDEX ON m (v)",
+                "ALTER MATERIALIZED VIEW m RENAME v TO w",
+                "CREATE SCHEMA s; ALTER MATERIALIZED VIEW m SET SCHEMA s",
+                "ALTER SCHEMA s RENAME TO reports");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "m").id()).isEqualTo(id);
+        rig.sql("VACUUM FULL reports.m");
+        assertThat(Grants.firstId(MirrorRig.table(rig.assertMirrored(), "m"))).isEqualTo(id);
+        rig.sql("DROP TABLE t CASCADE");
+        assertThat(rig.contents()).isEmpty();
+    }
+
+    @Test
+    void aGrantDoesNotHideAnUnseenRefreshForGood() throws IOException {
+        rig.sql(SCHEMA);
+        rig.set("source.audit_interval", "1h");
+        rig.expectRepairs();
+        rig.start();
+        rig.stopCapture();
+        rig.sql(CHANGE, rig.asUnannounced(CONCURRENTLY), "GRANT SELECT ON m TO PUBLIC");
+        rig.startCapture();
+        Eventually.until("it is copied", () -> rig.query("TABLE m").equals(rig.contents().get("m")));
+    }
+
+    @Test
+    void anyExclusionWithholdsAViewUntilItsNameIsSpelledOut() throws IOException {
+        rig.sql(SCHEMA, "CREATE VIEW above AS SELECT id FROM m WHERE id <> 4711");
+        rig.start();
+        assertThat(Grants.restriction(MirrorRig.table(rig.settled(), "m"))).isPresent();
+        rig.allowEverythingNew();
+        restartWith("source.exclude_columns", "t.v", Set.of("t"));
+        rig.sql("CREATE MATERIALIZED VIEW later AS SELECT v AS copy FROM t", REFRESH);
+        assertThat(rig.contents()).containsOnlyKeys("t");
+        Eventually.until("the view above it has no text", () -> !viewsQuote("4711"));
+
+        restartWith("source.allow_tables", "*, public.m", Set.of("t", "m"));
+        rig.sql("ALTER MATERIALIZED VIEW m RENAME v TO harmless", CONCURRENTLY);
+        assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1", "2"), "m", List.of("1", "2")));
+        Eventually.until("the view above it has its text", () -> viewsQuote("4711"));
+        rig.assertDigestsMatch();
+    }
+
+    @Test
+    void aChoiceOfTablesWithholdsTheViewsThatItDoesNotSpellOut() {
+        rig.sql(SCHEMA, "CREATE MATERIALIZED VIEW more AS TABLE t");
+        rig.set("source.tables", "m*,m");
+        rig.start();
+        assertThat(rig.contents()).containsOnlyKeys("m");
+    }
+
+    private boolean viewsQuote(String literal) {
+        return SourceView.all(rig.settled().database()).stream()
+                .flatMap(view -> view.definition().flatMap(SourceView.Definition::query).stream())
+                .anyMatch(query -> query.contains(literal));
+    }
+
+    private void restartWith(String setting, String value, Set<String> tables) throws IOException {
+        rig.stopCapture();
+        rig.set(setting, value);
+        rig.startCapture();
+        Eventually.until("the mirror has " + tables, () -> rig.contents().keySet().equals(tables));
+    }
+
+    private void assertNoOldRowsAt(long placeInLog) {
+        rig.assertMirrored();
+        Snapshot then = rig.at(placeInLog);
+        if (MirrorRig.isReadable(then, MirrorRig.table(then, "m"))) {
+            assertThat(MirrorRig.rows(then, MirrorRig.table(then, "m"))).isEqualTo(rig.query("TABLE m"));
+        }
+    }
+
+    private void assertUnpopulated(String name) {
+        Snapshot mirror = rig.settled();
+        assertThatThrownBy(() -> MirrorRig.rows(mirror, MirrorRig.table(mirror, name)))
+                .hasMessageContaining("has not been populated");
+        rig.assertDigestsMatch();
+    }
+}
