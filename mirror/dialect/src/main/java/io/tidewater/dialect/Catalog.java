@@ -125,6 +125,11 @@ public interface Catalog {
         return false;
     }
 
+    /** An expression over the table's columns that gives a row's {@code tableoid}, if one is known. */
+    default Optional<String> tableOid(Relation.Table table) {
+        return Optional.empty();
+    }
+
     /** The major version of PostgreSQL whose answers are wanted. */
     default int sourceVersion() {
         return 15;

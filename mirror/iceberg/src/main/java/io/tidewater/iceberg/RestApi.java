@@ -11,6 +11,7 @@ import io.tidewater.iceberg.Versions.Pinned;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
@@ -26,7 +27,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadataParser;
-import io.tidewater.table.schema.MaterializedViews;
 import org.jspecify.annotations.Nullable;
 
 /** The reading part of Iceberg's REST catalog protocol. */
@@ -196,8 +196,13 @@ final class RestApi {
                 || Refill.isAwaitedIn(state.table(relation.tableId()).schema())) {
             throw beingCopied(name);
         }
-        if (!relation.feed() && MaterializedViews.isUnpopulated(state.table(relation.tableId()).schema())) {
-            throw new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, "ViewIsNotPopulated", name + " is a materialized view that has not been populated. Refresh it at the source.");
+        if (!relation.feed()
+                && MaterializedViews.isUnpopulated(
+                        state.table(relation.tableId()).schema())) {
+            throw new Refusal(
+                    HttpURLConnection.HTTP_BAD_REQUEST,
+                    "ViewIsNotPopulated",
+                    name + " is a materialized view that has not been populated. Refresh it at the source.");
         }
         var pinned = new Pinned(state.version().value(), relation, isPython(exchange));
         IcebergTable table = versions.table(pinned);

@@ -118,7 +118,8 @@ class MaterializedViewTest extends OnEachVersion {
         rig.stopCapture();
         rig.sql(CHANGE, rig.asUnannounced(CONCURRENTLY), "GRANT SELECT ON m TO PUBLIC");
         rig.startCapture();
-        Eventually.until("it is copied", () -> rig.query("TABLE m").equals(rig.contents().get("m")));
+        Eventually.until(
+                "it is copied", () -> rig.query("TABLE m").equals(rig.contents().get("m")));
     }
 
     @Test
@@ -157,7 +158,8 @@ class MaterializedViewTest extends OnEachVersion {
         rig.stopCapture();
         rig.set(setting, value);
         rig.startCapture();
-        Eventually.until("the mirror has " + tables, () -> rig.contents().keySet().equals(tables));
+        Eventually.until(
+                "the mirror has " + tables, () -> rig.contents().keySet().equals(tables));
     }
 
     private void assertNoOldRowsAt(long placeInLog) {

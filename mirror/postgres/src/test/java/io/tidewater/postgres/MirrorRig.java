@@ -38,6 +38,7 @@ import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
@@ -62,7 +63,6 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
-import io.tidewater.table.schema.MaterializedViews;
 import java.util.stream.Stream;
 
 /** A fresh database, mirrored by a real capture node into a store in memory. */
@@ -364,7 +364,8 @@ final class MirrorRig implements AutoCloseable {
             long position = PostgresCaptureNode.positionOf(end, config, store);
             settled.set(snapshot);
             return snapshot.position().value() > position
-                    && snapshot.tables().stream().allMatch(table -> isReadable(snapshot, table) || MaterializedViews.isUnpopulated(table));
+                    && snapshot.tables().stream()
+                            .allMatch(table -> isReadable(snapshot, table) || MaterializedViews.isUnpopulated(table));
         });
         return settled.get();
     }

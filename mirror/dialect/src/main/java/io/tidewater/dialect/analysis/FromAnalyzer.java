@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.function.ArrayFunctions;
 import io.tidewater.dialect.function.Casts;
@@ -160,7 +161,17 @@ final class FromAnalyzer {
                 key,
                 false,
                 false,
-                NamedValue.names(columns))));
+                NamedValue.names(columns),
+                relation instanceof Relation.Table table
+                                && analysis.readers.reader().equals(Actor.SESSION)
+                                && !analysis.views.isInside()
+                        ? () -> analysis.catalog.tableOid(table).map(sql -> over(columns, sql))
+                        : Optional::empty)));
+    }
+
+    private Expr over(List<NamedValue> columns, String expression) {
+        return analysis.expressions(Scope.ofDefinition(List.of()).inner(FromNamespace.of("", columns)))
+                .analyze(Parser.expression(expression));
     }
 
     private Input partition(Relation.Partition partition, Source.Table source) {
@@ -177,8 +188,7 @@ final class FromAnalyzer {
         List<NamedValue> byOwnNames = Streams.zip(
                         visible.columns().stream(), visible.fields().stream(), NamedValue::named)
                 .toList();
-        Expr inside = analysis.expressions(Scope.ofDefinition(List.of()).inner(FromNamespace.of("", byOwnNames)))
-                .analyze(Parser.expression(partition.condition()));
+        Expr inside = over(byOwnNames, partition.condition());
         return new Input(
                 filtered(all.plan(), Core.conjuncts(inside)),
                 FromNamespace.of(new FromNamespace.Table(
@@ -188,7 +198,8 @@ final class FromAnalyzer {
                         visible.key(),
                         false,
                         false,
-                        visible.fields())),
+                        visible.fields(),
+                        visible.oid())),
                 all.order(),
                 all.sequence());
     }
@@ -330,7 +341,8 @@ final class FromAnalyzer {
                 List.of(),
                 false,
                 scalar,
-                NamedValue.names(rows.names().columns()))));
+                NamedValue.names(rows.names().columns()),
+                Optional::empty)));
     }
 
     /** The members of JSON objects, as the columns of a definition list. */

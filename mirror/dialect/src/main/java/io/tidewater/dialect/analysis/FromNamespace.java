@@ -7,6 +7,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -24,6 +25,7 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
      * @param padded whether an outer join may put nulls in place of its row
      * @param scalar whether its name alone means its one column, as a function's does
      * @param fields the names in its whole row, which for a table or view no alias changes
+     * @param oid gives its {@code tableoid}, if that is known
      */
     record Table(
             String schema,
@@ -32,7 +34,8 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
             List<Expr> key,
             boolean padded,
             boolean scalar,
-            List<String> fields) {
+            List<String> fields,
+            Supplier<Optional<Expr>> oid) {
         /** What the table's name means as a value. */
         Expr row() {
             if (scalar) {
@@ -47,7 +50,7 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
     }
 
     static FromNamespace of(String table, List<NamedValue> columns) {
-        return of(new Table("", table, columns, List.of(), false, false, NamedValue.names(columns)));
+        return of(new Table("", table, columns, List.of(), false, false, NamedValue.names(columns), Optional::empty));
     }
 
     static FromNamespace of(Table table) {
@@ -70,7 +73,14 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
         return new FromNamespace(
                 tables.stream()
                         .map(table -> new Table(
-                                table.schema, table.name, table.columns, table.key, true, table.scalar, table.fields))
+                                table.schema,
+                                table.name,
+                                table.columns,
+                                table.key,
+                                true,
+                                table.scalar,
+                                table.fields,
+                                table.oid))
                         .toList(),
                 columns);
     }
@@ -87,7 +97,8 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
                                 table.key,
                                 table.padded,
                                 table.scalar,
-                                table.fields))
+                                table.fields,
+                                table.oid))
                         .toList(),
                 each.apply(columns));
     }

@@ -120,6 +120,16 @@ record Scope(
             if (found.isEmpty() && !qualifier.isEmpty()) {
                 var _ = table(qualifier);
             }
+            if (found.isEmpty() && last.equals("tableoid")) {
+                found = (qualifier.isEmpty()
+                                ? names.tables().stream()
+                                        .filter(_ -> names.tables().size() == 1)
+                                        .findFirst()
+                                : findTable(qualifier))
+                        .filter(table -> !table.padded())
+                        .flatMap(table -> table.oid().get())
+                        .map(oid -> new NamedValue(last, oid));
+            }
             if (found.isEmpty() && Quoting.isSystemColumn(last)) {
                 throw PgException.unsupported("the system column " + last);
             }

@@ -10,6 +10,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.LogTies;
 import io.tidewater.postgres.schema.SourceColumn;
 import io.tidewater.postgres.schema.SourceTable;
+import io.tidewater.table.schema.MaterializedViews;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import io.tidewater.table.schema.MaterializedViews;
 import java.util.stream.Stream;
 
 /**

@@ -17,6 +17,7 @@ import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.slot.MessageQueue;
 import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +32,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import io.tidewater.table.schema.MaterializedViews;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -208,8 +208,10 @@ public final class SourceAuditor implements AutoCloseable {
             work = environment.nanoTime() - start;
             if (findings.stream().allMatch(it -> it.damage().isEmpty()) && environment.nanoTime() - rowsDueNanos >= 0) {
                 known.values()
-                        .removeIf(table ->
-                                tables.isPending(table) || Refill.isAwaitedIn(table.schema()) || table.isPartial() || MaterializedViews.isUnpopulated(table.schema()));
+                        .removeIf(table -> tables.isPending(table)
+                                || Refill.isAwaitedIn(table.schema())
+                                || table.isPartial()
+                                || MaterializedViews.isUnpopulated(table.schema()));
                 findings = Stream.concat(findings.stream(), compareRows(connected, known, position).stream())
                         .toList();
             }

@@ -178,7 +178,8 @@ final class UnseenDdl {
             if (table.isEmpty() || !catalog.files().knowsAll(leaves)) {
                 continue;
             }
-            if (now != null && now.mayBeRefreshedUnseen(table.get().source(), putOff.containsKey(oid) ? writers : Set::of)) {
+            if (now != null
+                    && now.mayBeRefreshedUnseen(table.get().source(), putOff.containsKey(oid) ? writers : Set::of)) {
                 requests.announce(oid);
                 catalog.copyAgain(table.get(), MirrorCatalog.MAY_BE_REFRESHED);
             } else if (!putOff.containsKey(oid)) {

@@ -24,6 +24,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.GeneratedColumn;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.TableSchema;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.tidewater.table.schema.MaterializedViews;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** A snapshot of the database that holds exactly the commits up to a known place in the log, for {@code verify}. */
@@ -100,7 +100,7 @@ public final class SourceDigests implements AutoCloseable {
                 SourceTable.describe(link, oid).ifPresent(source -> {
                     MirroredTable table = MirroredTable.create(0, source, false, textColumns(source, mirrored));
                     List<CompletableFuture<Long>> counts = Leaf.of(link, source.leaves()).stream()
-.filter(_ -> !MaterializedViews.isUnpopulated(table.schema()))
+                            .filter(_ -> !MaterializedViews.isUnpopulated(table.schema()))
                             .map(leaf -> readers.submit(session -> session.visit(
                                     leaf, Optional.of(snapshot), Duration.ZERO, SourceTableReader::countAsUser)))
                             .toList();

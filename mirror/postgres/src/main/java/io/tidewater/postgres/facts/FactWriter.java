@@ -41,6 +41,7 @@ public final class FactWriter {
                 names.fact(),
                 PolledFact.comments(),
                 PolledFact.foreignKeys(),
+                PolledFact.sequences(),
                 PolledFact.domains(),
                 domains.fact(),
                 PolledFact.unmirroredKinds(),

@@ -6,6 +6,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.ForeignKey;
+import io.tidewater.table.schema.OwnedSequence;
 import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
@@ -77,6 +78,18 @@ final class PolledFact implements Fact {
                     'deferrable', condeferrable, 'deferred', condeferred, 'validated', convalidated) ORDER BY oid)::text AS keys
                   FROM pg_constraint c WHERE contype = 'f' AND conparentid = 0 GROUP BY conrelid)
                 SELECT conrelid::text, keys FROM keys WHERE @mirror@.obstacle(conrelid) IS NULL""");
+    }
+
+    /** Each {@link OwnedSequence}. Reading {@code pg_sequences} itself could lock them. */
+    static Fact sequences() {
+        return new PolledFact(OwnedSequence.TOPIC, """
+                SELECT refobjid::text, json_agg(json_build_object('catalog', json_build_object('schemaname', nspname, 'sequencename', relname,
+                  'data_type', seqtypid::text, 'start_value', seqstart::text, 'min_value', seqmin::text, 'max_value', seqmax::text,
+                  'increment_by', seqincrement::text, 'cycle', seqcycle::text, 'cache_size', seqcache::text)) ORDER BY seqrelid)::text
+                FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace
+                  JOIN pg_depend ON (classid, objid, refclassid) = (c.tableoid, c.oid, c.tableoid)
+                WHERE CASE WHEN relkind = 'S' THEN refobjsubid NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(refobjid) WHERE NOT allowed) END
+                GROUP BY refobjid HAVING @mirror@.obstacle(min(refobjid)) IS NULL""");
     }
 
     /** Each {@link ColumnDomain} of what is mirrored. The triggers announce nothing when a domain is altered. */

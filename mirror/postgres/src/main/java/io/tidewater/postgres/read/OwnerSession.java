@@ -48,7 +48,12 @@ public final class OwnerSession implements AutoCloseable {
     record Output(String expression, PgType type) {}
 
     private record Access(
-            String relation, String owner, boolean isOwn, boolean ownerSeesAll, Optional<String> missingGrant, String lock) {}
+            String relation,
+            String owner,
+            boolean isOwn,
+            boolean ownerSeesAll,
+            Optional<String> missingGrant,
+            String lock) {}
 
     /** One transaction on one table or partition. */
     public final class Visit {
@@ -159,12 +164,12 @@ public final class OwnerSession implements AutoCloseable {
         try {
             // The lock comes before the snapshot, which would see a table that was rewritten after it as empty.
             // A materialized view's cannot, but the leaf names a file that is older than both.
-            link.run(
-                    "BEGIN ISOLATION LEVEL REPEATABLE READ; %s SET LOCAL lock_timeout = %d; %s; SAVEPOINT visit"
-                            .formatted(
-                                    shared.map(name -> "SET TRANSACTION SNAPSHOT %s;".formatted(Quoting.literal(name)))
-                                            .orElse(""),
-                                    patience.toMillis(), access.lock()));
+            link.run("BEGIN ISOLATION LEVEL REPEATABLE READ; %s SET LOCAL lock_timeout = %d; %s; SAVEPOINT visit"
+                    .formatted(
+                            shared.map(name -> "SET TRANSACTION SNAPSHOT %s;".formatted(Quoting.literal(name)))
+                                    .orElse(""),
+                            patience.toMillis(),
+                            access.lock()));
             if (!link.oneVerbatim(
                     "SELECT to_regclass(%s) = %d::oid AND pg_relation_filenode(%2$d::oid) = %d::oid AND (SELECT relowner = %s::regrole FROM pg_class WHERE oid = %2$d::oid)"
                             .formatted(
@@ -213,7 +218,8 @@ public final class OwnerSession implements AutoCloseable {
                     row.getString(2),
                     row.getBoolean(3),
                     row.getBoolean(4),
-                    Optional.ofNullable(row.getString(5)), row.getString(6));
+                    Optional.ofNullable(row.getString(5)),
+                    row.getString(6));
         });
     }
 

@@ -190,7 +190,8 @@ public final class InPlaceDdl {
         writtenLeaves.addAll(moved);
         kept.ifPresent(plan -> mendValues(before, plan, notice));
         known(notice)
-                .filter(table -> table.id() == before.id() && !now.ties().continues(before.source().ties()))
+                .filter(table -> table.id() == before.id()
+                        && !now.ties().continues(before.source().ties()))
                 .ifPresent(view -> excludeUnseenRefresh(view, replaced));
         boolean emptied = catalog.unexplainedFiles().wereTruncated(replaced)
                 && notice.emptyLeaves().containsAll(replaced);

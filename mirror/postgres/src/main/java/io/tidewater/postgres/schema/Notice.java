@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.pgsql.codec.TimeZones;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceView;
 import java.time.ZoneId;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import io.tidewater.table.schema.MaterializedViews;
 import org.jspecify.annotations.Nullable;
 
 /** A message that an event trigger or capture wrote to the log, where it stands in commit order. */

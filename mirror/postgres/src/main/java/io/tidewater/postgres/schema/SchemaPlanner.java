@@ -10,6 +10,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.FormerLabels;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.tidewater.table.schema.MaterializedViews;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a schema change from a table's definitions before and after it. It reads and changes nothing else. */
@@ -68,7 +68,8 @@ final class SchemaPlanner {
             Set<Long> accountedFor = Sets.union(notice.emptyLeaves(), circumstances.moved());
             Set<Long> filled = Set.copyOf(
                     Sets.difference(Set.copyOf(now.leaves()), Sets.union(Set.copyOf(before.leaves()), accountedFor)));
-            Optional<String> otherRows = whyOtherRows(known, now, filled, !circumstances.closed() && notice.restampsMaterializedView());
+            Optional<String> otherRows =
+                    whyOtherRows(known, now, filled, !circumstances.closed() && notice.restampsMaterializedView());
             if (otherRows.isPresent()) {
                 return new SchemaPlan.Replace(otherRows.get());
             }
@@ -100,14 +101,18 @@ final class SchemaPlanner {
     }
 
     /** Why the stored rows cannot be told to be the table's, if they cannot. */
-    private static Optional<String> whyOtherRows(MirroredTable known, SourceTable now, Set<Long> filled, boolean explainsTies) {
+    private static Optional<String> whyOtherRows(
+            MirroredTable known, SourceTable now, Set<Long> filled, boolean explainsTies) {
         SourceTable before = known.source();
         if (!now.key().equals(before.key())) {
             return Optional.of("its primary key changed");
         } else if (!now.leaves().containsAll(before.leaves())) {
             return Optional.of("a description lacks one of its partitions");
         } else if (!explainsTies && !now.ties().continues(before.ties())) {
-            return Optional.of(MaterializedViews.isOne(now.attributes()) ? MirrorCatalog.MAY_BE_REFRESHED : "the log may have lacked its changes for a while");
+            return Optional.of(
+                    MaterializedViews.isOne(now.attributes())
+                            ? MirrorCatalog.MAY_BE_REFRESHED
+                            : "the log may have lacked its changes for a while");
         } else if (!filled.isEmpty() && known.schema().hasRowId()) {
             return Optional.of("a partition with rows was attached, and it has no key");
         }

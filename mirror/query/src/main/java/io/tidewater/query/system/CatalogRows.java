@@ -16,6 +16,8 @@ import io.tidewater.table.schema.CatalogFacts;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.Generation;
+import io.tidewater.table.schema.MaterializedViews;
+import io.tidewater.table.schema.OwnedSequence;
 import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TablePartition;
@@ -36,7 +38,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.tidewater.table.schema.MaterializedViews;
 import org.jspecify.annotations.Nullable;
 
 /** Describes, in PostgreSQL's catalog tables, the relations that one user may read. Each part is built when it is first asked for. Any thread may call. */
@@ -247,6 +248,10 @@ public final class CatalogRows {
             case "pg_language" -> functions.get().addLanguages(out);
             case "tidewater_functions" -> functions.get().addDescriptions(out);
             case "tidewater_keywords" -> ReferenceRows.keywords(out);
+            case "pg_sequences" ->
+                tables.stream()
+                        .flatMap(each -> OwnedSequence.of(namespace.database(), each).stream())
+                        .forEach(sequence -> out.add().with(sequence.catalog().values()));
             case "pg_range" -> types.get().addRanges(out);
             case "pg_enum" -> types.get().addLabels(out);
             case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
@@ -329,8 +334,10 @@ public final class CatalogRows {
                 .with("oid", Part.TABLE.oid(view.id()))
                 .with("query", namespace.views().query(view).orElse(null)));
         feeds.forEach(table -> out.add().with("oid", Part.FEED.oid(table)).with("query", "/* a change feed */"));
-        tables.stream().filter(table -> MaterializedViews.isOne(table.attributes()))
-           .forEach(table -> out.add().with("oid", Part.TABLE.oid(table)).with("query", "/* its query is not mirrored */"));
+        tables.stream()
+                .filter(table -> MaterializedViews.isOne(table.attributes()))
+                .forEach(table ->
+                        out.add().with("oid", Part.TABLE.oid(table)).with("query", "/* its query is not mirrored */"));
     }
 
     /** By oid, for the views that have any. */

@@ -72,12 +72,19 @@ record MirroredPartition(TableSchema table, TablePartition source, Map<Long, Tab
             throw refusal("its columns are in another order than its table's");
         }
         return new Relation.Partition(
-                new Relation.Name(table.namespace(), table.name()),
-                source.namespace(),
-                line().stream()
-                        .map(level -> "(" + condition(level.source) + ")")
-                        .collect(Collectors.joining(" AND ")),
-                source.leaf());
+                new Relation.Name(table.namespace(), table.name()), source.namespace(), condition(), source.leaf());
+    }
+
+    /** An expression for the id of the partition that holds a row of the table. */
+    static String oidOfRow(TableSchema table, List<MirroredPartition> all) {
+        return all.stream()
+                .filter(each -> each.table.id() == table.id() && each.source.leaf())
+                .map(leaf -> " WHEN %s THEN %d".formatted(leaf.condition(), leaf.oid()))
+                .collect(Collectors.joining("", "CASE WHEN false THEN 0", " END"));
+    }
+
+    private String condition() {
+        return line().stream().map(level -> "(" + condition(level.source) + ")").collect(Collectors.joining(" AND "));
     }
 
     private String condition(TablePartition level) {

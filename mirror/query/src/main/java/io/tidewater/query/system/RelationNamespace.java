@@ -331,6 +331,16 @@ public final class RelationNamespace {
         }
 
         @Override
+        public Optional<String> tableOid(Relation.Table table) {
+            return Optional.ofNullable(namespace.mirrored(table))
+                    .filter(found -> !found.feed() && !rights.goesBySource(Rights.Target.of(found.schema())))
+                    .map(found -> found.isPartitioned()
+                            ? MirroredPartition.oidOfRow(found.schema(), namespace.partitions())
+                            : Long.toString(CatalogRows.Part.TABLE.oid(found.schema())))
+                    .map("(%s)::pg_catalog.oid"::formatted);
+        }
+
+        @Override
         public boolean isPartitioned(Relation.Table table) {
             Mirrored found = namespace.mirrored(table);
             return found != null && found.isPartitioned();
@@ -581,9 +591,9 @@ public final class RelationNamespace {
     private void explainAbsence(String schema, String name) {
         UnmirroredKinds.of(database, schema, name).ifPresent(kind -> {
             throw new PgException(
-                            SqlState.UNDEFINED_TABLE,
-                            "relation \"%s.%s\" exists at the source but is not mirrored, since it is %s"
-                                    .formatted(schema, name, kind));
+                    SqlState.UNDEFINED_TABLE,
+                    "relation \"%s.%s\" exists at the source but is not mirrored, since it is %s"
+                            .formatted(schema, name, kind));
         });
     }
 

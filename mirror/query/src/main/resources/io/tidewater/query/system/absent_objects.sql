@@ -49,8 +49,6 @@ CREATE TABLE pg_catalog.pg_rules ();
 
 CREATE TABLE pg_catalog.pg_seclabel ();
 
-CREATE TABLE pg_catalog.pg_sequences ();
-
 CREATE TABLE pg_catalog.pg_shdepend ();
 
 CREATE TABLE pg_catalog.pg_stat_replication ();

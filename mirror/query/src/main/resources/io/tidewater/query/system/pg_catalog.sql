@@ -159,6 +159,8 @@ CREATE TABLE pg_catalog.pg_rewrite ();
 
 CREATE TABLE pg_catalog.pg_sequence ();
 
+CREATE TABLE pg_catalog.pg_sequences (sequenceowner name DEFAULT 'tidewater');
+
 CREATE TABLE pg_catalog.pg_statistic_ext ();
 
 CREATE TABLE pg_catalog.pg_tablespace (spcowner oid DEFAULT 10);

@@ -17,6 +17,7 @@ import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.LostTables;
@@ -26,7 +27,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import io.tidewater.table.schema.MaterializedViews;
 import java.util.function.UnaryOperator;
 
 /**

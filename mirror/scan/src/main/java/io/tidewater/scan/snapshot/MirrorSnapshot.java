@@ -31,6 +31,7 @@ import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
@@ -53,7 +54,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import io.tidewater.table.schema.MaterializedViews;
 import java.util.stream.LongStream;
 
 /** A version's target tables and the spans that follow them. Making one costs nothing: tables' parts are listed on first use. */
@@ -256,7 +256,10 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
         if (schemas.copying().contains(table.id())) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
-                    "%s \"%s\" is still being copied from the source".formatted(MaterializedViews.isOne(table.attributes()) ? "materialized view" : "table", table.name()));
+                    "%s \"%s\" is still being copied from the source"
+                            .formatted(
+                                    MaterializedViews.isOne(table.attributes()) ? "materialized view" : "table",
+                                    table.name()));
         }
         caches.of(table.id()).noteQuery();
         return request.feed() ? listFeed(request, cancellation) : parts(table.id());

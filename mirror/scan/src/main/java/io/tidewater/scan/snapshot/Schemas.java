@@ -7,6 +7,7 @@ import io.tidewater.table.filter.Gap;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.tidewater.table.schema.MaterializedViews;
 import java.util.TreeSet;
 
 /**
@@ -81,7 +81,9 @@ public record Schemas(
     TableSchema table(ScanRequest request) {
         TableSchema table = table(request.tableId());
         if (!request.feed() && MaterializedViews.isUnpopulated(table)) {
-            throw new ReadException(ReadException.Reason.INCOMPLETE, "materialized view \"%s\" has not been populated".formatted(table.name()));
+            throw new ReadException(
+                    ReadException.Reason.INCOMPLETE,
+                    "materialized view \"%s\" has not been populated".formatted(table.name()));
         }
         if (!request.feed() && !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
             throw new ReadException(

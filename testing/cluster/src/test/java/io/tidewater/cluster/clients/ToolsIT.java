@@ -251,27 +251,42 @@ class ToolsIT {
             var read = Probe.of("SELECT max(made) FROM over_monthly");
             for (String how : List.of("monthly WITH NO DATA", "monthly", "CONCURRENTLY monthly")) {
                 update(source, "REFRESH MATERIALIZED VIEW " + how);
-                update(mirror, "SET tidewater.min_position = " + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst());
+                update(
+                        mirror,
+                        "SET tidewater.min_position = "
+                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
+                                        .getFirst());
                 Object expected = rowsOrState(Answer.of(source, read));
                 Eventually.until("it is copied", () -> {
                     Object ours = rowsOrState(Answer.of(mirror, read));
                     assertThat(ours).isIn("55000", expected);
                     return ours.equals(expected);
                 });
-                String listed = "SELECT ispopulated, relkind FROM pg_matviews JOIN pg_class ON relname = matviewname WHERE relname = 'monthly'";
+                String listed =
+                        "SELECT ispopulated, relkind FROM pg_matviews JOIN pg_class ON relname = matviewname WHERE relname = 'monthly'";
                 assertThat(rows(mirror, listed)).isEqualTo(rows(source, listed));
             }
             cluster.run("user grant", "ana", "monthly").succeeded();
             assertThat(psql(ana, "TABLE monthly").err()).contains("42501");
             update(source, "GRANT SELECT ON monthly TO ana");
-            Eventually.until("the grant arrives", () -> psql(ana, "SELECT id FROM monthly").out().equals("1\n"));
+            Eventually.until(
+                    "the grant arrives",
+                    () -> psql(ana, "COPY (SELECT id FROM monthly) TO STDOUT")
+                            .out()
+                            .equals("1\n"));
+            update(source, "REVOKE SELECT ON monthly FROM ana");
+            Eventually.until(
+                    "the revocation arrives",
+                    () -> psql(ana, "TABLE monthly").err().contains("42501"));
         }
     }
 
     @Test
     void whatCannotBeServedSaysWhy() {
-        assertThat(psql(owner, "TABLE histories").err()).contains("is not mirrored, since it is a materialized view that is withheld");
-        assertThat(psql(owner, "TABLE reports.events_rest").err()).contains("is not mirrored, since it is an unlogged table");
+        assertThat(psql(owner, "TABLE histories").err())
+                .contains("is not mirrored, since it is a materialized view that is withheld");
+        assertThat(psql(owner, "TABLE reports.jottings").err())
+                .contains("is not mirrored, since it is an unlogged table");
         assertThat(psql(owner, "TABLE spread_0").err()).contains("0A000", "hash");
         assertThat(psql(owner, "SELECT * FROM JSON_TABLE('[]', '$[*]' COLUMNS (n int)) t")
                         .err())

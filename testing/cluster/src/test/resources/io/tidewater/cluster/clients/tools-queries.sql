@@ -65,3 +65,8 @@ SELECT id::small_tenant FROM parcels
 SELECT 0::small_tenant
 SELECT customer::tenant_id FROM parcels
 SELECT 'A'::code
+SELECT tableoid::regclass::text, count(*) FROM events GROUP BY 1 ORDER BY 1
+SELECT relname, count(*) FROM labels l(x, y) JOIN pg_class c ON c.oid = l.tableoid GROUP BY 1 ORDER BY 1
+SELECT count(*) FROM events_mid GROUP BY tableoid ORDER BY 1
+SELECT count(*) FROM customers WHERE tableoid = 'customers'::regclass
+SELECT schemaname, sequencename, data_type::text, start_value, min_value, max_value, increment_by, cycle, cache_size FROM pg_sequences WHERE schemaname = 'public'
