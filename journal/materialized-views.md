@@ -17,4 +17,8 @@ Options marked * were only reasoned.
 **What failed.** At first the row was judged only once no notice of the view was awaited. After a restart, receipts of notices that
 were already read count as awaited for a moment, and `MaterializedViewTest` saw old rows then. Now a row whose writer has no receipt closes the view at once.
 
+A review found that a view which is refreshed faster than it is copied kept a new copy of everything from ever being published. Never waiting for views was the
+alternative, but then `up` would return before a small one could be read. So a view is awaited until a refresh overtakes it.
+A view that Tidewater's role cannot reach also made `postgres install` refuse a database that 0.4.0 had accepted. It is now only left out.
+
 **Cost.** A refresh costs a whole copy and an insert for each row in the feed. A view that is refreshed faster than it is copied never opens.

@@ -168,6 +168,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             choice = Exclusions.lastChoice(link);
             var restartPoints = new RestartPoints(link);
             Map<Long, String> outOfReach = Map.of();
+            Set<Long> unreachable = Set.of();
             Set<Long> losingIdentity = Set.of();
             for (long tick = 0; ; tick++) {
                 if (!Installation.isIntact(link) || !Exclusions.lastChoice(link).equals(choice)) {
@@ -181,9 +182,10 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 link.update("SELECT @mirror@.grant_headroom()");
                 if (tick % TICKS_PER_LOOK_AT_TABLES == 0) {
                     // No event trigger fires when a role is granted or revoked.
-                    Map<Long, String> now = Installation.outOfReach(link);
-                    Sets.symmetricDifference(outOfReach.keySet(), now.keySet()).forEach(this::announce);
-                    outOfReach = now;
+                    outOfReach = Installation.outOfReach(link);
+                    Set<Long> now = Sets.union(outOfReach.keySet(), Installation.viewsOutOfReach(link));
+                    Sets.symmetricDifference(unreachable, now).forEach(this::announce);
+                    unreachable = now;
                     Receipts.tend(link);
                     if (Leftovers.exist(link)) {
                         leftoversSeen.set(true);

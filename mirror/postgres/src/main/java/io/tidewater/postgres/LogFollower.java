@@ -338,10 +338,7 @@ final class LogFollower implements AutoCloseable {
         }
         copier.atCommit(end);
         auditor.excludeUnseenDdl(transaction, end);
-        complete |= changes.hasListed()
-                && (stage == Stage.REBUILDING
-                        ? copier.hasOnlyRefusedLeft()
-                        : catalog.unfinished().isEmpty());
+        complete |= changes.hasListed() && (stage == Stage.REBUILDING ? copier.hasOnlyRefusedLeft() : copier.isDone());
         if (stage == Stage.REBUILDING && !complete) {
             slot.confirm(previous); // A crash starts this copy over, so nobody reads that log again.
             return;

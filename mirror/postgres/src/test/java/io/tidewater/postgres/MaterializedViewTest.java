@@ -3,6 +3,10 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Readiness;
+import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.SourceView;
@@ -14,6 +18,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 @Slow
@@ -146,6 +151,50 @@ class MaterializedViewTest extends OnEachVersion {
         rig.set("source.tables", "m*,m");
         rig.start();
         assertThat(rig.contents()).containsOnlyKeys("m");
+    }
+
+    @Test
+    void aViewThatIsRefreshedDuringItsCopyHoldsUpNeitherTheStartNorANewCopyOfEverything() throws IOException {
+        rig.sql(SCHEMA);
+        CopyGate gate = rig.holdCopy("m", 0);
+        rig.install();
+        rig.startCapture();
+        refreshUntil("the mirror serves", () -> rig.report().serving());
+
+        long history = rig.history();
+        rig.stopCapture();
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            SlotState.drop(link);
+        }
+        rig.startCapture();
+        refreshUntil("the new copy is published", () -> rig.history() != history);
+
+        gate.open();
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aViewOutOfReachIsLeftOutWithoutComplaintUntilItIsGranted() {
+        Roles.install(rig, false);
+        Roles.as(rig, "owner", SCHEMA);
+        rig.sql("CREATE SCHEMA closed; ALTER MATERIALIZED VIEW m SET SCHEMA closed");
+        assertThat(String.join(" ", Readiness.checkAgain(rig.config()))).contains("closed.m (out of reach");
+        rig.startCapture();
+        Eventually.until(
+                "all is well", () -> rig.report().serving() && rig.problems().isEmpty());
+        assertThat(rig.contents()).containsOnlyKeys("t");
+
+        rig.sql("GRANT USAGE ON SCHEMA closed TO mirror");
+        Eventually.until("it is mirrored", () -> rig.contents().containsKey("m"));
+        assertThat(Readiness.checkAgain(rig.config()))
+                .noneMatch(line -> line.contains("REPLICA IDENTITY") && line.contains("closed.m"));
+    }
+
+    private void refreshUntil(String goal, BooleanSupplier reached) {
+        Eventually.until(goal, () -> {
+            rig.sql(CHANGE.replace("v || 'x'", "random()"), CONCURRENTLY);
+            return reached.getAsBoolean();
+        });
     }
 
     private boolean viewsQuote(String literal) {

@@ -10,7 +10,6 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.LogTies;
 import io.tidewater.postgres.schema.SourceColumn;
 import io.tidewater.postgres.schema.SourceTable;
-import io.tidewater.table.schema.MaterializedViews;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -99,7 +98,7 @@ record Outline(
 
     /** @param writers the transactions whose notices may be on their way */
     boolean mayBeRefreshedUnseen(SourceTable known, Supplier<Set<Long>> writers) {
-        return MaterializedViews.isOne(known.attributes())
+        return known.isMaterializedView()
                 && !ties.continues(known.ties())
                 && !writers.get().containsAll(ties.published().values());
     }

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -214,11 +215,19 @@ public final class Installation {
         return link.query("""
                         SELECT root::bigint, format('%s is %s.', root::regclass, obstacle) FROM (
                           SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
-                          WHERE CASE WHEN relkind IN ('r', 'p', 'm') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid))
+                          WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid))
                             OR (NOT relispartition AND (@mirror@.identity_clash(oid) IS NOT NULL OR @mirror@.has_virtual_column(oid))) END
                         ) tables(root), @mirror@.obstacle(root) obstacle WHERE obstacle ~ '^(out of reach|in need)'
                         """, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+    }
+
+    /** The materialized views that would be mirrored but for missing privileges. That is no fault, since their tables are. */
+    public static Set<Long> viewsOutOfReach(SourceConnection link) {
+        return Set.copyOf(link.query("""
+                SELECT oid::bigint FROM pg_class
+                WHERE CASE WHEN relkind = 'm' AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid)) END
+                """, row -> row.getLong(1)));
     }
 
     /** The tables that lack their place in the publication or their guard, or still have a guard that they do not need. */

@@ -169,7 +169,7 @@ public final class Readiness {
                 "Sets REPLICA IDENTITY FULL, under a brief exclusive lock, so that updates log the old row of",
                 names.apply(
                         "SELECT oid::regclass::text " + all + ", @mirror@.leaves(id) leaf JOIN pg_class ON oid = leaf "
-                                + "WHERE obstacle IS NULL AND relreplident <> 'f' AND @mirror@.needs_old_rows(id, leaf)"));
+                                + "WHERE obstacle IS NULL AND relkind = 'r' AND relreplident <> 'f' AND @mirror@.needs_old_rows(id, leaf)"));
         add(
                 lines,
                 "Leaves out the tables",

@@ -560,7 +560,7 @@ public final class MirrorCatalog {
         Stream.concat(Stream.ofNullable(byOid.get(oid)), claimantsOf(oid).stream())
                 .distinct()
                 .toList()
-                .forEach(table -> copyAgain(table, reason));
+                .forEach(table -> copyAgain(table, table.source().isMaterializedView() ? MAY_BE_REFRESHED : reason));
     }
 
     /** Under DDL that went unseen, this transaction's rows may have values that are withheld, here or in another table. */

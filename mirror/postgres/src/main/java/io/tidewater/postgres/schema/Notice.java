@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.pgsql.codec.TimeZones;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.table.schema.Attributes;
-import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceView;
 import java.time.ZoneId;
@@ -85,7 +84,7 @@ public sealed interface Notice {
 
         /** Whether its own transaction gave a materialized view its {@link LogTies}. A refresh would have said so before. */
         boolean restampsMaterializedView() {
-            return table.filter(it -> MaterializedViews.isOne(it.attributes()))
+            return table.filter(SourceTable::isMaterializedView)
                     .map(it -> it.ties().published().get(oid))
                     .flatMap(stamp -> origin.filter(it -> (int) it.writer() == stamp.intValue()))
                     .isPresent();

@@ -10,7 +10,6 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.FormerLabels;
-import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -110,7 +109,7 @@ final class SchemaPlanner {
             return Optional.of("a description lacks one of its partitions");
         } else if (!explainsTies && !now.ties().continues(before.ties())) {
             return Optional.of(
-                    MaterializedViews.isOne(now.attributes())
+                    now.isMaterializedView()
                             ? MirrorCatalog.MAY_BE_REFRESHED
                             : "the log may have lacked its changes for a while");
         } else if (!filled.isEmpty() && known.schema().hasRowId()) {

@@ -2,9 +2,11 @@ package io.tidewater.postgres.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.MaterializedViews;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -132,6 +134,11 @@ public record SourceTable(
 
     Optional<SourceColumn> column(int number) {
         return columns.stream().filter(column -> column.number() == number).findFirst();
+    }
+
+    @JsonIgnore
+    public boolean isMaterializedView() {
+        return MaterializedViews.isOne(attributes);
     }
 
     @Override
