@@ -438,10 +438,10 @@ class SourceRolesIT {
     @Test
     void aClosedSchemaHidesItsFunctionsFromEveryKindOfUser() throws SQLException {
         change("""
-                CREATE ROLE outsider LOGIN; CREATE ROLE insider LOGIN; CREATE SCHEMA shut; GRANT USAGE ON SCHEMA shut TO insider;
+                CREATE ROLE passerby LOGIN; CREATE ROLE insider LOGIN; CREATE SCHEMA shut; GRANT USAGE ON SCHEMA shut TO insider;
                 CREATE FUNCTION shut.salt() RETURNS int RETURN 1; CREATE FUNCTION public.salt() RETURNS int RETURN 2""");
-        for (String name : List.of("outsider", "roleless", "insider")) {
-            try (Connection source = sourceAs(name.replace("roleless", "outsider"));
+        for (String name : List.of("passerby", "roleless", "insider")) {
+            try (Connection source = sourceAs(name.replace("roleless", "passerby"));
                     Connection mirror = new User(name, "plain").connect("live")) {
                 for (String sql : List.of("SELECT shut.salt()", "SET search_path = shut, public", "SELECT salt()")) {
                     assertThat(outcome(mirror, sql)).as("%s as %s", sql, name).isEqualTo(outcome(source, sql));
