@@ -488,6 +488,8 @@
         </dependency>
       </dependencies>
       <build>
+        <!-- Apart, so that it can run beside the tests. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
