@@ -132,6 +132,12 @@ public final class Settings {
             "query.access_timeout",
             "1m",
             "How long a query node that is cut off from a working store trusts its list of users. After that it serves only the owner.");
+
+    /** A revocation cannot arrive meanwhile. Raise it where reads matter more than that. See journal/source-access.md. */
+    public static final Setting<Duration> QUERY_SOURCE_ACCESS_TIMEOUT = duration(
+            "query.source_access_timeout",
+            "1m",
+            "How long a query node that does not hear from capture trusts the source's privileges and policies. After that, reads that go by them fail. Keep it at 15 s or more.");
     /**
      * {@code always} also adds up the upkeep of tenants that would fit each node, and {@code never} spares every hop. Set one only
      * where {@code auto} has been measured to be wrong. See journal/tenant-owners.md.

@@ -70,7 +70,11 @@ final class Readers {
         }
         SourceAccess newest = source.forRead(new NewestAccess.At(state.applied().position(), state.database()))
                 .orElseThrow(() -> unknown("the newest privileges"));
-        return Rights.of(reader.name(), reader.grants(), newest);
+        Rights rights = Rights.of(reader.name(), reader.grants(), newest);
+        if (rights.haveLapsed()) {
+            throw unknown("the newest privileges");
+        }
+        return rights;
     }
 
     static Rights.Use use(Relation relation) {
@@ -82,7 +86,7 @@ final class Readers {
         TableSchema table = state.table(relation.tableId()).schema();
         rights(reader, state).denial(Rights.Target.of(table), use(relation)).ifPresent(denial -> {
             throw switch (denial) {
-                case Rights.Denial.Unknown _ -> unknown("who may read " + name);
+                case Rights.Denial.Unknown _, Rights.Denial.Lapsed _ -> unknown("who may read " + name);
                 case Rights.Denial.NotGranted _ -> forbidden(name + ".");
                 case Rights.Denial.NoRole _ ->
                     forbidden(name + ": the source has no role of the user's name, or has locked it out.");

@@ -127,7 +127,8 @@ final class TestCatalog implements AutoCloseable {
                 new NewestAccess(
                         () -> Optional.of(new NewestAccess.Live(
                                 new NewestAccess.At(state.applied().position(), state.database()), true)),
-                        Optional::empty),
+                        Optional::empty,
+                        () -> false),
                 visits,
                 new Rewrites(Runtime.getRuntime().maxMemory(), _ -> {}));
     }

@@ -79,7 +79,8 @@ public final class QueryNode implements Node {
                 new AccessStore(store, context.environment()),
                 mirror,
                 context.environment(),
-                context.get(Settings.QUERY_ACCESS_TIMEOUT));
+                context.get(Settings.QUERY_ACCESS_TIMEOUT),
+                context.get(Settings.QUERY_SOURCE_ACCESS_TIMEOUT));
         backend = new QueryBackend(
                 context,
                 mirror,

@@ -78,6 +78,7 @@ public final class ShapedNode implements AutoCloseable {
                                 new AccessStore(new MemoryStore(), Environment.SYSTEM),
                                 mirror,
                                 Environment.SYSTEM,
+                                Duration.ofMinutes(1),
                                 Duration.ofMinutes(1)),
                         QueryPeers.NONE,
                         () -> ClusterStatus.of(List.of())));

@@ -12,11 +12,16 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Posts the newest look as a bulletin if no commit publishes it soon, whatever holds the commits up. */
+/**
+ * Posts the newest look as a bulletin if no commit publishes it soon, whatever holds the commits up. While none is
+ * published it has the look renewed, so that query nodes go on trusting it.
+ */
 public final class AccessCourier {
     private static final Logger LOG = LoggerFactory.getLogger(AccessCourier.class);
     private static final Duration ROUND = Duration.ofMillis(500);
     private static final int ROUNDS_BEFORE_POSTING = 3;
+
+    private static final int ROUNDS_PER_RENEWAL = 10;
 
     /** Query nodes serve a commit a little after it is published. */
     private static final int ROUNDS_BEFORE_WITHDRAWING = 10;
@@ -41,9 +46,15 @@ public final class AccessCourier {
 
     /** Runs until it is interrupted. */
     public void run(LongSupplier publishedPosition) {
-        for (long behind = 0, level = 0; ; environment.sleep(ROUND)) {
+        for (long behind = 0, level = 0, still = 0, position = 0; ; environment.sleep(ROUND)) {
+            long published = publishedPosition.getAsLong();
+            still = published == position ? still + 1 : 0;
+            position = published;
+            if (still > 0 && still % ROUNDS_PER_RENEWAL == 0) {
+                watch.renew();
+            }
             Optional<AccessWatch.Look> unpublished =
-                    watch.last().filter(look -> !recorder.isRecordedBy(publishedPosition.getAsLong(), look));
+                    watch.last().filter(look -> !recorder.isRecordedBy(published, look));
             behind = unpublished.isPresent() ? behind + 1 : 0;
             level = unpublished.isEmpty() && watch.last().isPresent() ? level + 1 : 0;
             try {
@@ -61,7 +72,9 @@ public final class AccessCourier {
 
     private void post(AccessWatch.Look look) {
         bulletins.post(new Bulletin(
-                look.number(), look.entries().with(SourceAccess.IDENTITY, Optional.of(recorder.identity()))));
+                look.number(),
+                environment.now().toEpochMilli(),
+                look.entries().with(SourceAccess.IDENTITY, Optional.of(recorder.identity()))));
         posted = look.number();
     }
 }

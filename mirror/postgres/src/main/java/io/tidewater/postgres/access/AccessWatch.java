@@ -39,7 +39,7 @@ public final class AccessWatch {
 
     /**
      * @param entries those of the {@link SourceAccess} that the catalog gives
-     * @param number rises whenever the entries change. It follows the log's end, so it also orders the looks of two captures.
+     * @param number rises whenever the entries change or are renewed. It follows the log's end, so it also orders the looks of two captures.
      * @param isPrinted false if a lock has kept some policy from being printed anew
      */
     record Look(AccessCatalog catalog, Attributes entries, long number, boolean isPrinted) {}
@@ -51,6 +51,7 @@ public final class AccessWatch {
     private long number;
     private long objectsDueNanos;
     private volatile boolean hurried;
+    private volatile boolean wantsRenewal;
     private volatile @Nullable Look newest;
 
     /** @param published the attributes that the mirror has already */
@@ -65,11 +66,16 @@ public final class AccessWatch {
     /** Called about once a second. It looks only if a digest has changed. */
     public synchronized void poll(SourceConnection link) {
         Look last = newest;
+        boolean renews = wantsRenewal;
+        if (renews) {
+            wantsRenewal = false;
+            numbered = Attributes.NONE;
+        }
         if (last == null
                 || AccessCatalog.rolesDigest(link) != last.catalog.rolesDigest()
                 || haveObjectsChanged(link, last)) {
             newest = printed(link, AccessCatalog.read(link));
-        } else if (!last.isPrinted) {
+        } else if (renews || !last.isPrinted) {
             newest = printed(link, last.catalog);
         }
     }
@@ -99,6 +105,11 @@ public final class AccessWatch {
     /** Has the next poll check the objects too. */
     void hurry() {
         hurried = true;
+    }
+
+    /** Has the next poll give a look with a new number, even if nothing has changed. */
+    void renew() {
+        wantsRenewal = true;
     }
 
     /** It waits for the source only before the first look. */

@@ -74,6 +74,9 @@ final class SessionRights {
         if (known == null || known.grants != granted || known.access != access || !known.role.equals(role)) {
             known = new Known(granted, access, role, INTERNED.intern(rights(granted, access, role)));
         }
+        if (known.rights.haveLapsed()) {
+            throw Denials.lapsed();
+        }
         return known.rights;
     }
 

@@ -58,6 +58,7 @@ public final class Users {
     private final OwnObjectLog views;
     private final Environment environment;
     private final Standstill standstill;
+    private final CaptureSilence silence;
     private final Duration timeout;
     private final AtomicLong trustedUntilNanos;
     private final NewestAccess access;
@@ -68,7 +69,15 @@ public final class Users {
     /** The one extra look that clients share until the store next answers. */
     private volatile Supplier<Boolean> extraLook = newExtraLook();
 
-    public Users(String ownerPassword, AccessStore store, Mirror mirror, Environment environment, Duration timeout) {
+    /** @param sourceTimeout see {@link CaptureSilence} */
+    public Users(
+            String ownerPassword,
+            AccessStore store,
+            Mirror mirror,
+            Environment environment,
+            Duration timeout,
+            Duration sourceTimeout) {
+        this.silence = new CaptureSilence(mirror, store.bulletins(), environment, sourceTimeout);
         this.standstill = new Standstill(mirror, environment);
         this.environment = environment;
         this.timeout = timeout;
@@ -82,7 +91,8 @@ public final class Users {
                 () -> mirror.latest(Database.LIVE)
                         .map(live -> new NewestAccess.Live(
                                 new NewestAccess.At(live.position(), live.database()), mirror.followsMetalog())),
-                store.bulletins()::current);
+                store.bulletins()::current,
+                silence::hasLasted);
     }
 
     /** What the source says of who may read what. */
@@ -148,6 +158,7 @@ public final class Users {
         } catch (RuntimeException e) {
             LOG.warn("The stored users are unreadable: {}", e.getMessage());
         }
+        silence.listen();
         looks.incrementAndGet();
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.query.system;
 
 import com.google.common.base.Throwables;
+import io.tidewater.base.Settings;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.access.Rights.Denial;
@@ -23,6 +24,7 @@ public final class Denials {
         return switch (denial) {
             case Denial.NotGranted _ -> denied(what);
             case Denial.Unknown _ -> unknown("who may read " + what);
+            case Denial.Lapsed _ -> lapsed();
             case Denial.NoRole(var restriction) ->
                 denied(what + ": "
                                 + restriction
@@ -46,6 +48,14 @@ public final class Denials {
                         "this node does not know " + what + " at the source",
                         new RecordAwaited())
                 .withHint("Try again in a few seconds. If it lasts, see `tidewater status`.");
+    }
+
+    public static PgException lapsed() {
+        return new PgException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "this node cannot confirm your privileges at the source, because it has not heard from capture")
+                .withHint("See `tidewater status`. Privileges are trusted for the setting %s."
+                        .formatted(Settings.QUERY_SOURCE_ACCESS_TIMEOUT.name()));
     }
 
     /** Whether it is worth a short wait. */

@@ -84,7 +84,8 @@ final class OwnerNodes implements AutoCloseable {
         final MemoryStore store = new MemoryStore();
         final AccessStore access = new AccessStore(store, Environment.SYSTEM);
         final MirrorFollower mirror = history.follower();
-        final Users users = new Users(PASSWORD, access, mirror, Environment.SYSTEM, Duration.ofHours(1));
+        final Users users =
+                new Users(PASSWORD, access, mirror, Environment.SYSTEM, Duration.ofHours(1), Duration.ofDays(36_500));
         final QueryBackend backend;
         volatile Health health = Health.PROMPT;
         volatile Consumer<IncomingCall> beforeAnswer = _ -> {};

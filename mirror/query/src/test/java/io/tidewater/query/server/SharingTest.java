@@ -329,7 +329,8 @@ class SharingTest {
     @Test
     void aLoginDoesNotWaitOutASilentStore() {
         addUser("ana", ALL_TABLES);
-        var users = new Users("owner", server.access, server.mirror, Environment.SYSTEM, Duration.ofHours(1));
+        var users = new Users(
+                "owner", server.access, server.mirror, Environment.SYSTEM, Duration.ofHours(1), Duration.ofHours(1));
         users.refresh();
         var back = new CompletableFuture<FaultyStore.Fault>();
         server.wayToStore.follow((_, _) -> back.join());
@@ -349,6 +350,7 @@ class SharingTest {
                 new AccessStore(server.wayToStore, Environment.SYSTEM),
                 server.mirror,
                 server.accessClock,
+                Duration.ofMinutes(1),
                 Duration.ofMinutes(1));
         addUser("ana", ALL_TABLES);
         server.wayToStore.follow((_, _) -> FaultyStore.Fault.REFUSED);

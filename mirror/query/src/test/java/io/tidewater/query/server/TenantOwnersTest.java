@@ -296,7 +296,7 @@ class TenantOwnersTest {
                 .withTopic(SourceAccess.TOPIC, recordWith(BY_TENANT))
                 .withTopic(AccessBulletins.TOPIC, Attributes.of(Map.of(AccessBulletins.NUMBER, "1"))));
         new AccessBulletins((askerIsAhead ? asker : owner).store, Environment.SYSTEM)
-                .post(new Bulletin(2, recordWith(BY_TENANT + " AND id < 150")));
+                .post(new Bulletin(2, 0, recordWith(BY_TENANT + " AND id < 150")));
         asker.access.update(users -> users.with(new User(
                 UUID.randomUUID(),
                 "ana",

@@ -49,7 +49,7 @@ final class TestServer implements AutoCloseable {
     final SeededEnvironment accessClock = new SeededEnvironment(1);
 
     final ScriptedMirror mirror = new ScriptedMirror(accessClock);
-    final Users users = new Users(PASSWORD, access, mirror, accessClock, Duration.ofMinutes(1));
+    final Users users = new Users(PASSWORD, access, mirror, accessClock, Duration.ofMinutes(1), Duration.ofMinutes(1));
     final QueryEngine engine;
     final Metrics metrics;
 

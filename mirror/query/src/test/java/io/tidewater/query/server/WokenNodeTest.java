@@ -14,6 +14,7 @@ import io.tidewater.table.access.Grantees;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Role;
+import io.tidewater.table.access.Selection;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.SourceAccess.Kind;
 import io.tidewater.table.access.User;
@@ -49,6 +50,7 @@ class WokenNodeTest {
     @BeforeEach
     void start(@TempDir Path dir) {
         server = new TestServer(dir, Map.of());
+        server.users.refresh();
         server.mirror.commit(
                 new TableSchema(
                         1,
@@ -96,7 +98,7 @@ class WokenNodeTest {
     void aBulletinHoldsUntilALaterLookIsPublishedAndOnlyInItsOwnHistory() throws SQLException {
         var bulletins = new AccessBulletins(server.store, Environment.SYSTEM);
         try (Connection session = server.connect("live", "ana", "secret")) {
-            bulletins.post(new Bulletin(3, record(OTHER)));
+            bulletins.post(new Bulletin(3, 0, record(OTHER)));
             server.mirror.describe(database(2, ANA));
             pause();
             assertThat(failure(session, "TABLE numbers")).isEqualTo("42501");
@@ -104,11 +106,66 @@ class WokenNodeTest {
             server.mirror.describe(database(4, ANA));
             assertThat(rows(session, "TABLE numbers")).containsExactly("1");
 
-            bulletins.post(new Bulletin(5, record(OTHER).with(SourceAccess.IDENTITY, Optional.of("another"))));
+            bulletins.post(new Bulletin(5, 0, record(OTHER).with(SourceAccess.IDENTITY, Optional.of("another"))));
             pause();
             assertThat(rows(session, "TABLE numbers")).containsExactly("1");
             assertThat(bulletins.numbers()).containsExactly(5L);
         }
+    }
+
+    @Test
+    void whoeverReadsByTheSourcesPrivilegesIsRefusedOnceCaptureHasBeenSilentForTheTimeOut() throws SQLException {
+        server.access.update(list -> list.with(new User(
+                UUID.randomUUID(), "bo", USER.passwordVerifier(), "", new Grants(Selection.ALL, Selection.NONE))));
+        try (Connection ana = server.connect("live", "ana", "secret");
+                Connection granted = server.connect("live", "bo", "secret");
+                Connection owner = server.connect()) {
+            server.accessClock.sleep(Duration.ofSeconds(59));
+            assertThat(rows(ana, "TABLE numbers")).containsExactly("1");
+
+            server.accessClock.sleep(Duration.ofSeconds(1));
+            assertThat(failure(ana, "TABLE numbers")).isEqualTo("55000");
+            assertThat(failure(ana, "SELECT count(*) FROM information_schema.tables"))
+                    .isEqualTo("55000");
+            assertThat(rows(granted, "TABLE numbers")).containsExactly("1");
+            assertThat(rows(owner, "TABLE numbers")).containsExactly("1");
+
+            server.mirror.describe(database(1, ANA));
+            assertThat(rows(ana, "TABLE numbers")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aBulletinIsASignOfCaptureOnlyIfItIsNewAndOfTheHistoryThatIsServed() throws SQLException {
+        var bulletins = new AccessBulletins(server.store, Environment.SYSTEM);
+        try (Connection ana = server.connect("live", "ana", "secret")) {
+            bulletins.post(new Bulletin(2, nowMillis(), record(ANA)));
+            server.accessClock.sleep(Duration.ofMinutes(5));
+            assertThat(failure(ana, "TABLE numbers")).isEqualTo("55000");
+
+            bulletins.post(new Bulletin(3, nowMillis(), record(ANA)));
+            pause();
+            assertThat(rows(ana, "TABLE numbers")).containsExactly("1");
+
+            server.accessClock.sleep(Duration.ofSeconds(45));
+            bulletins.post(
+                    new Bulletin(4, nowMillis(), record(ANA).with(SourceAccess.IDENTITY, Optional.of("another"))));
+            pause();
+            assertThat(failure(ana, "TABLE numbers")).isEqualTo("55000");
+        }
+    }
+
+    @Test
+    void aNodeThatStartsWhileCaptureIsDownGoesByTheAgeOfTheLastCommit() {
+        var silence = new CaptureSilence(server.mirror, server.access.bulletins(), server.accessClock, Duration.ofMinutes(1));
+        assertThat(silence.hasLasted()).isTrue();
+
+        server.mirror.describe(database(1, ANA));
+        assertThat(silence.hasLasted()).isFalse();
+    }
+
+    private long nowMillis() {
+        return server.accessClock.now().toEpochMilli();
     }
 
     private void pause() {

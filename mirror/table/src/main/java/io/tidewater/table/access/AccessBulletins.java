@@ -21,9 +21,10 @@ public final class AccessBulletins {
 
     private static final String PREFIX = "source-access/";
 
-    public record Bulletin(long number, Attributes entries) {
+    /** @param postedMillis since 1970, by capture's clock */
+    public record Bulletin(long number, long postedMillis, Attributes entries) {
         /** Whether it is a later word on the same history than the record in these attributes. */
-        boolean supersedes(Attributes database) {
+        public boolean supersedes(Attributes database) {
             return number > numberIn(database)
                     && entries.get(SourceAccess.IDENTITY).equals(SourceAccess.identityIn(database));
         }

@@ -7,6 +7,7 @@ import io.tidewater.base.Position;
 import io.tidewater.table.access.AccessBulletins.Bulletin;
 import io.tidewater.table.schema.Attributes;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class NewestAccess {
 
     private final Supplier<Optional<Live>> live;
     private final Supplier<Optional<Bulletin>> bulletin;
+    private final BooleanSupplier hasLapsed;
 
     /** Snapshots share one set of attributes for as long as it holds, so identity will do. */
     private final LoadingCache<Attributes, SourceAccess> records =
@@ -33,8 +35,13 @@ public final class NewestAccess {
     private volatile @Nullable Amended amended;
     private SourceAccess last = SourceAccess.NONE;
 
-    /** @param live the newest state of {@code live} that the node has confirmed; empty while it starts */
-    public NewestAccess(Supplier<Optional<Live>> live, Supplier<Optional<Bulletin>> bulletin) {
+    /**
+     * @param live the newest state of {@code live} that the node has confirmed; empty while it starts
+     * @param hasLapsed see {@link SourceAccess#hasLapsed}
+     */
+    public NewestAccess(
+            Supplier<Optional<Live>> live, Supplier<Optional<Bulletin>> bulletin, BooleanSupplier hasLapsed) {
+        this.hasLapsed = hasLapsed;
         this.bulletin = bulletin;
         this.live = live;
     }
@@ -46,7 +53,9 @@ public final class NewestAccess {
                 .filter(at -> at.position().isAfter(read.position()))
                 .orElse(read);
         SourceAccess access = record(newest.database());
-        return known.filter(it -> it.isFollowed() || !access.exists()).map(_ -> access.about(read.database()));
+        return known.filter(it -> it.isFollowed() || !access.exists())
+                .map(_ -> access.exists() && hasLapsed.getAsBoolean() ? access.lapsed() : access)
+                .map(record -> record.about(read.database()));
     }
 
     /** For what reads no table. */

@@ -12,7 +12,7 @@ import java.util.Optional;
  *   <li>Anyone else needs a grant here. A user that is {@linkplain Grants#asSource as at the source} needs one only for feeds.
  *   <li>Such a user, and any user of a table or view with a restriction, also needs the privileges of a role at the source,
  *       and reads by that role's policies. Only {@link Grants#unrestricted} lifts that.
- *   <li>What the record does not know yet is closed.
+ *   <li>What the record does not know yet is closed. So is all that goes by a record which has lapsed.
  * </ol>
  *
  * @param access the newest that is known, whatever the position of the read
@@ -51,6 +51,9 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         /** The record is expected to tell soon. */
         record Unknown() implements Denial {}
 
+        /** See {@link SourceAccess#hasLapsed}. */
+        record Lapsed() implements Denial {}
+
         /** It takes a role at the source, and the user has none. */
         record NoRole(Optional<String> restriction) implements Denial {}
 
@@ -76,6 +79,11 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
                 role);
     }
 
+    /** Whether it cannot even be told which tables the user may read, so that no list of them may be shown. */
+    public boolean haveLapsed() {
+        return grants.asSource() && access.hasLapsed();
+    }
+
     public boolean allows(Target target, Use use) {
         return denial(target, use).isEmpty();
     }
@@ -97,6 +105,8 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
             return access.exists() || goesBySource(target) ? Optional.of(new Denial.Unknown()) : Optional.empty();
         } else if (!goesBySource(target)) {
             return Optional.empty();
+        } else if (access.hasLapsed()) {
+            return Optional.of(new Denial.Lapsed());
         }
         return role.isEmpty()
                 ? Optional.of(new Denial.NoRole(restriction(target)))

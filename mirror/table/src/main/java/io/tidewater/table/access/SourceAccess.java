@@ -25,7 +25,7 @@ public final class SourceAccess {
     public static final String TOPIC = "access";
 
     /** That of a source without roles, or of one that capture has not looked at yet. */
-    public static final SourceAccess NONE = new SourceAccess(Attributes.NONE, Definitions.NONE);
+    public static final SourceAccess NONE = new SourceAccess(Attributes.NONE, Definitions.NONE, false);
 
     /** The kinds of entry. An entry's name is its kind's prefix and an oid. */
     public enum Kind {
@@ -75,6 +75,8 @@ public final class SourceAccess {
 
     private final Attributes entries;
     private final Definitions definitions;
+    private final boolean hasLapsed;
+    private final Supplier<SourceAccess> lapsed;
     private final Supplier<SourceAccess> rolesAlone;
     private final Supplier<String> digest = Suppliers.memoize(
             () -> Hashing.sha256().hashBytes(Json.bytes(attributes())).toString());
@@ -85,14 +87,17 @@ public final class SourceAccess {
     private final Map<Long, Optional<RelationAccess>> relations = new ConcurrentHashMap<>();
     private final Map<Long, RoleRights> rights = new ConcurrentHashMap<>();
 
-    private SourceAccess(Attributes entries, Definitions definitions) {
+    private SourceAccess(Attributes entries, Definitions definitions, boolean hasLapsed) {
         this.entries = entries;
         this.definitions = definitions;
+        this.hasLapsed = hasLapsed;
+        lapsed = Suppliers.memoize(() -> new SourceAccess(entries, definitions, true));
         rolesAlone = Suppliers.memoize(() -> new SourceAccess(
                 Attributes.of(Maps.filterKeys(
                         entries.values(),
                         name -> !name.startsWith(Kind.RELATION.prefix) && !name.startsWith(Kind.FUNCTION.prefix))),
-                Definitions.NONE));
+                Definitions.NONE,
+                hasLapsed));
         roles = Suppliers.memoize(() -> all(Kind.ROLE, Role.class));
         rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(roles(), Role::name));
         schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));
@@ -107,7 +112,7 @@ public final class SourceAccess {
     public SourceAccess updated(Attributes database) {
         Attributes now = database.topic(TOPIC);
         Definitions defined = now.values().isEmpty() ? Definitions.NONE : new Definitions(database);
-        return now.equals(entries) && defined.equals(definitions) ? this : new SourceAccess(now, defined);
+        return now.equals(entries) && defined.equals(definitions) ? this : new SourceAccess(now, defined, false);
     }
 
     /** The functions and views that were published with it. Those that decide who reads what hold at every position too. */
@@ -127,6 +132,15 @@ public final class SourceAccess {
 
     public boolean exists() {
         return !entries.values().isEmpty();
+    }
+
+    /** Whether capture has been silent for so long that nobody may read by it. */
+    public boolean hasLapsed() {
+        return hasLapsed;
+    }
+
+    SourceAccess lapsed() {
+        return lapsed.get();
     }
 
     /** What it says of a snapshot with these attributes. It knows no relation of one from before the source was restored. */

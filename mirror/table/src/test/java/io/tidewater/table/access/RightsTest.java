@@ -43,12 +43,21 @@ class RightsTest {
     }
 
     @Test
+    void aRecordThatHasLapsedClosesWhatGoesByIt() {
+        assertThat(denial(ALL, SourceAccess.of(database(OID, true)).lapsed(), SECURED))
+                .contains(new Denial.Lapsed());
+        assertThat(denial(ALL, SourceAccess.of(database(OID, false)).lapsed(), ORDINARY))
+                .isEmpty();
+    }
+
+    @Test
     void theRecordOfTheLaterPositionHolds() {
         var open = new At(new Position(1), database(OID, false));
         var secured = new At(new Position(2), database(OID, true));
 
         for (List<At> liveAndRead : List.of(List.of(secured, open), List.of(open, secured))) {
-            var newest = new NewestAccess(() -> Optional.of(new Live(liveAndRead.getFirst(), true)), Optional::empty);
+            var newest = new NewestAccess(
+                    () -> Optional.of(new Live(liveAndRead.getFirst(), true)), Optional::empty, () -> false);
             assertThat(denial(ALL, newest.forRead(liveAndRead.getLast()).orElseThrow(), ORDINARY))
                     .contains(new Denial.NoRole(Optional.of("row security")));
         }
@@ -58,9 +67,10 @@ class RightsTest {
     void aNodeThatDoesNotFollowTheMetalogHasNoRecordToGoBy() {
         var read = new At(new Position(1), database(OID, false));
 
-        assertThat(new NewestAccess(Optional::empty, Optional::empty).forRead(read))
+        assertThat(new NewestAccess(Optional::empty, Optional::empty, () -> false).forRead(read))
                 .isEmpty();
-        assertThat(new NewestAccess(() -> Optional.of(new Live(read, false)), Optional::empty).forRead(read))
+        assertThat(new NewestAccess(() -> Optional.of(new Live(read, false)), Optional::empty, () -> false)
+                        .forRead(read))
                 .isEmpty();
     }
 
