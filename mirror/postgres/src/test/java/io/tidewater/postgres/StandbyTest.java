@@ -143,6 +143,28 @@ class StandbyTest {
         assertThat(MirrorRig.table(rig.settled(), "history").id()).isEqualTo(id);
     }
 
+    @Test
+    void ddlThatFiresNoTriggerIsNoticedAtItsOwnCommitHoweverLongThatWaitsForTheStandby() {
+        rig.expectRepairs();
+        configure("synchronous_standby_names", "second");
+        standby.crash();
+        CompletableFuture<Void> commit = commitInBackground(
+                rig.asUnannounced("INSERT INTO t VALUES (2); ALTER TABLE t ALTER id TYPE int USING id * 100"));
+        Eventually.until(
+                "the commit is in the log",
+                () -> !rig.query("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'USING'")
+                        .isEmpty());
+        long afterCommit = rig.endOfLog();
+        rig.awaitProblem("waiting for the synchronous standby");
+
+        standby.start();
+        commit.join();
+        rig.assertMirrored();
+
+        Snapshot then = rig.at(afterCommit);
+        assertThat(MirrorRig.isReadable(then, MirrorRig.table(then, "t"))).isFalse();
+    }
+
     private void configure(String name, String value) {
         rig.sql("ALTER SYSTEM SET %s = '%s'".formatted(name, value), "SELECT pg_reload_conf()");
         Eventually.until("the setting holds", () -> rig.query("SHOW " + name).equals(List.of(value)));

@@ -8,7 +8,6 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
-import io.tidewater.base.RetryPolicy;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Receipts;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds DDL that fired no event trigger, before any later commit is passed on. The log has no trace of it, so each
- * commit waits for a look at the source's catalog that began after it. One look serves all the log up to then.
+ * commit waits for a look at the source's catalog that sees its work. One look serves all the log up to then.
  *
  * <p>That catalog is ahead of the stream. A table for which notices are on their way is therefore judged in full once they have
  * come, and after each of them for what the rest cannot explain. It runs on capture's thread.
@@ -43,12 +42,6 @@ import org.jspecify.annotations.Nullable;
 final class UnseenDdl {
     private static final Duration LEAST_REST = Duration.ofMillis(20);
     private static final int REST_PER_WORK = 5;
-
-    /** A commit is in the log before it is visible, and a look in between would miss its DDL. */
-    private static final RetryPolicy UNTIL_VISIBLE = RetryPolicy.doubling(Duration.ofMillis(1), LEAST_REST);
-
-    /** Only one that waits for a standby takes longer. The next look then finds its DDL. */
-    private static final Duration LONGEST_UNSEEN = Duration.ofSeconds(2);
 
     private final Environment environment;
     private final MirrorCatalog catalog;
@@ -118,11 +111,7 @@ final class UnseenDdl {
         environment.sleep(Duration.ofNanos(Math.max(0, restedNanos - environment.nanoTime())));
         SourceConnection link = receipts.link();
         lookedThrough = SlotState.endOfLog(link);
-        long patientUntil = environment.nanoTime() + LONGEST_UNSEEN.toNanos();
-        seen = UNTIL_VISIBLE.poll(
-                environment,
-                () -> VisibleTransactions.of(link),
-                snapshot -> snapshot.sees(transaction) || environment.nanoTime() - patientUntil > 0);
+        seen = receipts.awaitVisible(transaction);
         long start = environment.nanoTime();
         Set<Long> changed = tripwires.changes(link, expectsNew);
         long end = environment.nanoTime();

@@ -11,6 +11,7 @@ import io.tidewater.base.RetryPolicy;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.slot.SlotState;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,16 +185,25 @@ public final class Receipts implements AutoCloseable {
     /** Judges the message at this place in the log. Its transaction must have committed. */
     public Verdict judge(int transaction, long place) {
         if (last == null || last.id() != transaction) {
-            waitingSinceNanos = environment.nanoTime();
-            last = UNTIL_VISIBLE
-                    .poll(environment, () -> read(transaction), found -> !found.isEmpty())
+            last = untilVisible(() -> read(transaction), found -> !found.isEmpty())
                     .getFirst();
-            waitingSinceNanos = null;
         }
         if (last.places().contains(place)) {
             return Verdict.GENUINE;
         }
         return last.withoutReceipt();
+    }
+
+    /** The first snapshot that sees a transaction which has committed. Nothing could be published sooner, so it has no time-out. */
+    public VisibleTransactions awaitVisible(int transaction) {
+        return untilVisible(() -> VisibleTransactions.of(link()), snapshot -> snapshot.sees(transaction));
+    }
+
+    private <T> T untilVisible(Supplier<T> look, Predicate<T> showsCommit) {
+        waitingSinceNanos = environment.nanoTime();
+        T found = UNTIL_VISIBLE.poll(environment, look, showsCommit);
+        waitingSinceNanos = null;
+        return found;
     }
 
     private List<OfTransaction> read(int transaction) {
@@ -209,7 +221,7 @@ public final class Receipts implements AutoCloseable {
     public Optional<String> problem() {
         return Optional.ofNullable(waitingSinceNanos)
                 .filter(since -> environment.nanoTime() - since > NOTABLE_WAIT.toNanos())
-                .map(_ -> "Waiting for a schema change whose commit waits for a synchronous standby.");
+                .map(_ -> "Capture is held up by a commit that is waiting for the synchronous standby.");
     }
 
     @Override
