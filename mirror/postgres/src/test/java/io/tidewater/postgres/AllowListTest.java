@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.io.Resources;
+import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Exclusions;
@@ -15,9 +16,11 @@ import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +35,9 @@ class AllowListTest extends OnEachVersion {
     private static final List<String> USER = List.of("1|a@x");
 
     private static final String UNSEEN = "SET LOCAL event_triggers = off; ";
+
+    /** It has no table for large values. */
+    private static final String WITH_PIN = "CREATE TABLE # AS SELECT 1 AS id, 2 AS n, 1234 AS password";
 
     private void excludeKeysAndPasswords() {
         rig.sql("""
@@ -215,6 +221,75 @@ class AllowListTest extends OnEachVersion {
         restartWith();
 
         assertThat(rig.contents()).isEqualTo(Map.of("altered", ID, "granted", ID, "together", ID, "sound", USER));
+    }
+
+    @Test
+    void earlierDdlInItsTransactionDoesNotVouchForAnUnseenChangeOfType() throws IOException {
+        expectUnseenDdl();
+        String fill = UNSEEN + "ALTER TABLE # ALTER n TYPE bigint USING password; SET LOCAL event_triggers = on;";
+        Map<String, String> changes = Map.of(
+                "defined", "ALTER TABLE # ALTER n SET NOT NULL;" + fill,
+                "retyped", "ALTER TABLE # ALTER n TYPE bigint;" + fill + "ALTER TABLE # SET (fillfactor = 90)",
+                "granted", "GRANT SELECT (n) ON # TO PUBLIC;" + fill,
+                "sound",
+                        "ALTER TABLE # ALTER n TYPE bigint; ALTER TABLE # ALTER n SET NOT NULL; ALTER TABLE # ALTER n TYPE float8");
+        changes.keySet().forEach(table -> rig.sql(WITH_PIN.replace("#", table)));
+        rig.sql("CREATE TABLE parted (LIKE sound) PARTITION BY LIST (id)");
+        excludePasswordsAndStopCapture();
+
+        changes.forEach((table, change) -> rig.sql(change.replace("#", table)));
+        rig.sql("VACUUM FULL sound", "VACUUM FULL pg_attribute");
+        rig.sql(
+                "CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (1, 2, 1234)",
+                fill.replace("#", "parted"));
+        restartWith();
+
+        assertThat(rig.contents())
+                .isEqualTo(Map.of("defined", ID, "retyped", ID, "granted", ID, "parted", ID, "sound", List.of("1|2")));
+    }
+
+    @Test
+    void ddlThatWaitedForItsLockDoesNotVouchForAnUnseenChangeOfType() throws Exception {
+        expectUnseenDdl();
+        String fill = UNSEEN + "ALTER TABLE # ALTER n TYPE bigint USING password";
+        record Queue(String first, String waiting) {}
+        Map<String, Queue> queues = Map.of(
+                "defined", new Queue(fill, "ALTER TABLE # ALTER n SET NOT NULL"),
+                "retyped", new Queue(fill, "ALTER TABLE # ALTER n TYPE float8"),
+                "sound", new Queue("ALTER TABLE # ALTER n TYPE bigint", "ALTER TABLE # ALTER n TYPE float8"),
+                "clustered", new Queue("CLUSTER # USING by_id", "ALTER TABLE # ALTER n TYPE float8"));
+        queues.keySet().forEach(table -> rig.sql(WITH_PIN.replace("#", table)));
+        rig.sql("ALTER TABLE clustered ALTER password TYPE text; CREATE INDEX by_id ON clustered (id)");
+        excludePasswordsAndStopCapture();
+
+        for (Map.Entry<String, Queue> queue : queues.entrySet()) {
+            try (Connection first = rig.connect();
+                    Connection second = rig.connect()) {
+                first.createStatement()
+                        .execute("BEGIN; " + queue.getValue().first().replace("#", queue.getKey()));
+                var waiting = new FutureTask<>(() -> second.createStatement()
+                        .execute(queue.getValue().waiting().replace("#", queue.getKey())));
+                Environment.SYSTEM.io().execute(waiting);
+                Eventually.until(
+                        "the statement waits",
+                        () -> !rig.query(
+                                        "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = current_database() AND query ~ '^ALTER'")
+                                .isEmpty());
+                first.createStatement().execute("COMMIT");
+                waiting.get();
+            }
+        }
+        restartWith();
+
+        List<String> whole = List.of("1|2");
+        assertThat(rig.contents()).isEqualTo(Map.of("defined", ID, "retyped", ID, "sound", whole, "clustered", whole));
+    }
+
+    private void excludePasswordsAndStopCapture() throws IOException {
+        rig.set("source.exclude_columns", "password");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
     }
 
     @ParameterizedTest

@@ -324,7 +324,7 @@ DECLARE
   statement pg_catalog.text COLLATE pg_catalog."C";
   starting pg_catalog.bool := TG_EVENT OPERATOR(pg_catalog.=) 'ddl_command_start';
 BEGIN
-  IF starting THEN PERFORM @mirror@.save_unwitnessed(); END IF;
+  PERFORM @mirror@.witness(TG_EVENT);
   IF starting AND TG_TAG OPERATOR(pg_catalog.!~) '^(ALTER TABLE|DROP TABLE|ALTER PUBLICATION|CREATE TRIGGER|DROP TRIGGER|DROP INDEX|COMMENT)$' THEN RETURN; END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
   nested := pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.>) 0;

@@ -59,33 +59,81 @@ BEGIN
     SELECT bool_and(pg_relation_filenode(part)::text <> @mirror@.recorded(part) ->> 'file') FROM unnest(@mirror@.parts(root)) part) END;
 END $$;
 
--- Those of them whose DDL no trigger has seen, so that its USING may have read anything.
-CREATE OR REPLACE FUNCTION @mirror@.unwitnessed_columns (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN ARRAY(SELECT number FROM @mirror@.refilled_columns(root)
-  WHERE strpos(current_setting('@mirror@.unwitnessed', true), (root, number)::text) > 0
-    OR stamp = ANY ((@mirror@.note(root)).witnessed) IS NOT TRUE AND NOT @mirror@.is_own_stamp(stamp, (SELECT @mirror@.own_transactions())));
+-- Two names for the version of a column's definition, which tell apart two writes by one transaction. DDL that rolls
+-- back changes the first, and VACUUM FULL of the catalog the second.
+CREATE OR REPLACE FUNCTION @mirror@.column_version (relation oid, number smallint) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  stamp bigint := @mirror@.stamp(relation, number);
+  place tid := coalesce((SELECT ctid FROM pg_attrdef WHERE adrelid = relation AND adnum = number LIMIT 1),
+    (SELECT ctid FROM pg_attribute WHERE attrelid = relation AND attnum = number LIMIT 1));
+BEGIN RETURN ARRAY[stamp, (stamp & 4294967295) | (hashtid(place)::bigint << 32)];
 END $$;
 
--- Comes before each statement, whose own stamp would vouch for such a column. The transaction keeps them in mind, so
--- that a table which it touches gets the note. A grant's stamp is noted only at the commit.
-CREATE OR REPLACE FUNCTION @mirror@.save_unwitnessed () RETURNS void LANGUAGE plpgsql
+-- A leaf's file and its table for large values. An ALTER TABLE that rewrites it replaces both.
+CREATE OR REPLACE FUNCTION @mirror@.files_of (part oid) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT file::bigint FROM pg_class, unnest(ARRAY[relfilenode, reltoastrelid]) file WHERE oid = part AND file <> 0);
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.recorded_files (part oid) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY[@mirror@.recorded(part) ->> 'file', @mirror@.recorded(part) ->> 'toast'];
+END $$;
+
+-- Whether a leaf has not been rewritten since its table's columns were last judged: for the record, for a note, or in this transaction.
+CREATE OR REPLACE FUNCTION @mirror@.has_judged_file (part oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- The record may be newer than the snapshot.
+DECLARE files bigint[] := @mirror@.files_of(part) || pg_relation_filenode(part)::bigint;
+BEGIN
+  IF files && @mirror@.recorded_files(part) THEN RETURN true; END IF;
+  RETURN files && ((@mirror@.note(part)).files || nullif(current_setting('@mirror@.judged_files', true), '')::bigint[]) IS TRUE;
+END $$;
+
+-- The recorded columns that a USING which no trigger saw may have filled with anything: their definitions are of a
+-- version that none has seen, and all the table's leaves have been rewritten since they were last judged.
+CREATE OR REPLACE FUNCTION @mirror@.unwitnessed_columns (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
+DECLARE stamps jsonb := @mirror@.recorded(root) -> 'stamps';
+BEGIN RETURN ARRAY(SELECT number FROM @mirror@.column_stamps(root) WHERE stamps IS NOT NULL AND CASE
+  WHEN (stamps ->> number::text)::bigint <> stamp IS NOT TRUE THEN false
+  WHEN strpos(current_setting('@mirror@.unwitnessed', true), (root, number)::text) > 0 THEN true
+  WHEN @mirror@.column_version(root, number) && (SELECT (@mirror@.note(root)).witnessed) THEN false
+  ELSE EXISTS (SELECT FROM unnest(@mirror@.parts(root)) part WHERE @mirror@.files_of(part) <> '{}')
+    AND NOT EXISTS (SELECT FROM unnest(@mirror@.parts(root)) part WHERE @mirror@.has_judged_file(part)) END);
+END $$;
+
+-- Comes first at every event. A statement's own writes hide which definitions it found, so new files are judged before it
+-- begins, and again before it rewrites one. Only the file which that rewrite makes is trusted as it is. Any other that
+-- the statement ends with came while it waited for its lock. The transaction keeps all this in mind for its notes.
+CREATE OR REPLACE FUNCTION @mirror@.witness (event text) RETURNS void LANGUAGE plpgsql
 SET
   search_path = pg_catalog,
   pg_temp
 SET
   jit = off AS $$
-DECLARE saved text := coalesce(current_setting('@mirror@.unwitnessed', true), '');
+DECLARE
+  rewritten oid[];
+  judged bigint[];
+  leaves oid[];
+  unwitnessed text;
 BEGIN
   IF @mirror@.excludes_anything() IS NOT TRUE OR @mirror@.is_own_ddl() OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
-  PERFORM set_config('@mirror@.unwitnessed', saved || string_agg((root, number)::text, ''), true)
-  FROM (SELECT coalesce(pg_partition_root(key::oid)::oid, key::oid), min(key::oid) FROM jsonb_each(@mirror@.remembered())
-    WHERE pg_relation_filenode(key::oid)::text <> value ->> 'file' GROUP BY 1) refiled(root, part), @mirror@.refilled_columns(root)
-  WHERE CASE WHEN strpos(saved, (root, number)::text) > 0 OR stamp = ANY ((@mirror@.note(root)).witnessed) THEN false
-    WHEN @mirror@.is_own_stamp(stamp, @mirror@.own_transactions()) THEN NOT EXISTS (SELECT FROM @mirror@.at_commit WHERE root = ANY (relations))
-      -- Another event trigger's DDL may come between a statement and its note.
-      AND NOT EXISTS (SELECT FROM @mirror@.receipts WHERE writer = pg_current_xact_id() AND relation = part::bigint AND 0 = ANY (written))
-    ELSE true END
-  HAVING count(*) > 0;
+  rewritten := nullif(current_setting('@mirror@.rewritten', true), '');
+  judged := nullif(current_setting('@mirror@.judged_files', true), '');
+  IF pg_relation_filenode(rewritten[1]) <> rewritten[2] THEN
+    judged := judged || @mirror@.files_of(rewritten[1]);
+    PERFORM set_config('@mirror@.judged_files', judged::text, true), set_config('@mirror@.rewritten', '', true);
+  END IF;
+  IF event = 'table_rewrite' THEN
+    leaves := ARRAY[pg_event_trigger_table_rewrite_oid()];
+    PERFORM set_config('@mirror@.rewritten', (leaves || pg_relation_filenode(leaves[1]))::text, true);
+  ELSIF event = 'ddl_command_start' THEN
+    leaves := ARRAY(SELECT key::oid FROM jsonb_each(@mirror@.remembered()) WHERE pg_relation_filenode(key::oid)::text <> value ->> 'file');
+  END IF;
+  leaves := ARRAY(SELECT leaf FROM unnest(leaves) leaf WHERE NOT @mirror@.has_judged_file(leaf));
+  IF leaves = '{}' THEN RETURN; END IF;
+  -- One snapshot for both.
+  SELECT string_agg((root, number)::text, ''), judged || ARRAY(SELECT unnest(@mirror@.files_of(leaf)) FROM unnest(leaves) leaf) INTO unwitnessed, judged
+  FROM (SELECT DISTINCT coalesce(pg_partition_root(leaf)::oid, leaf) FROM unnest(leaves) leaf) roots(root), unnest(@mirror@.unwitnessed_columns(root)) number;
+  PERFORM set_config('@mirror@.unwitnessed', concat(current_setting('@mirror@.unwitnessed', true), unwitnessed), true),
+    set_config('@mirror@.judged_files', judged::text, true);
 END $$;
 
 -- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of, and '' for
@@ -264,10 +312,13 @@ BEGIN
   note.column_names := @mirror@.either(note.column_names, ARRAY(SELECT name::text COLLATE "default" FROM unnest(note.hidden) WHERE patterns <> '{""}'));
   IF coalesce(pg_partition_root(relation), relation) = relation AND @mirror@.excludes_anything() THEN
     note.came_empty := NULL;
-    note.witnessed := (SELECT array_agg(stamp ORDER BY stamp) FROM @mirror@.column_stamps(relation)
+    note.witnessed := (SELECT array_agg(name ORDER BY name) FROM @mirror@.column_stamps(relation),
+        @mirror@.column_version(relation, number) version, unnest(version) name
       WHERE CASE WHEN (entry -> 'stamps' ->> number::text)::bigint IS DISTINCT FROM stamp
-        THEN stamp = ANY (note.witnessed) OR @mirror@.is_own_stamp(stamp, (SELECT @mirror@.own_transactions())) END);
+        THEN version && note.witnessed OR @mirror@.is_own_stamp(stamp, (SELECT @mirror@.own_transactions())) END);
   END IF;
+  note.files := (SELECT files FROM @mirror@.files_of(relation) files WHERE files <> '{}' AND NOT files && @mirror@.recorded_files(relation)
+    AND @mirror@.recorded(coalesce(pg_partition_root(relation), relation)) ? 'stamps');
 END $$;
 
 -- A text's words and its signs ( . *, in lower case and each between spaces.

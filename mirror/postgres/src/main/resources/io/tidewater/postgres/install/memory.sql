@@ -4,7 +4,7 @@
 --   allowed_by            its allowances. It is absent until the table first has one.
 --   later                 by number, the allowances of each column that did not come with the table
 --   excluded_by, hidden, table_names, column_names   as in a note
---   file, stamps          its file, and by number the stamps of an allowed table's columns
+--   file, toast, stamps   its file, its table for large values, and by number the stamps of an allowed table's columns
 --   withheld_types        the types of the columns that stay out
 --   seen                  a hash of the names, the note and the versions by which the entry was worked out
 -- The setting allow_list names the record that all this descends from.
@@ -43,6 +43,7 @@ BEGIN
   RETURN (SELECT jsonb_strip_nulls(jsonb_build_object('relation', relation, 'excluded_by', excluded_by,
     'allowed_by', CASE WHEN is_allowed THEN allowances END, 'table_names', note.table_names, 'column_names', note.column_names,
     'file', (SELECT nullif(max(relfilenode), 0) FROM pg_class WHERE oid = relation),
+    'toast', (SELECT nullif(max(reltoastrelid), 0) FROM pg_class WHERE oid = relation),
     'stamps', CASE WHEN is_allowed AND coalesce(pg_partition_root(relation), relation) = relation
       THEN (SELECT jsonb_object_agg(number, stamp) FROM @mirror@.column_stamps(relation)) END,
     'later', jsonb_object_agg(attnum, allowed_by) FILTER (WHERE is_allowed AND NOT with_table),
@@ -127,7 +128,7 @@ BEGIN RETURN (
       LEFT JOIN present by_name ON by_name.name = value ->> 'name' WHERE key ~ '^[0-9]+$'),
   allowed AS MATERIALIZED (
     SELECT namesake AS id, @mirror@.located_columns(namesake, entry, same_database) || jsonb_build_object('allowed_by', entry -> 'allowed_by')
-      || CASE WHEN same_database THEN jsonb_strip_nulls(jsonb_build_object('file', entry -> 'file', 'stamps', entry -> 'stamps')) ELSE '{}' END AS entry
+      || CASE WHEN same_database THEN jsonb_strip_nulls(jsonb_build_object('file', entry -> 'file', 'toast', entry -> 'toast', 'stamps', entry -> 'stamps')) ELSE '{}' END AS entry
     FROM entries WHERE entry ? 'allowed_by' AND CASE WHEN same_database THEN kept = namesake ELSE namesake IS NOT NULL
       AND (watched OR shape NOT IN (SELECT other.shape FROM entries other WHERE NOT other.entry ? 'allowed_by' AND other.shape IS NOT NULL)) END),
   denied AS (

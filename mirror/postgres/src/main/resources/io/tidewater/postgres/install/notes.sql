@@ -29,8 +29,10 @@ DO $$ BEGIN
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'witnessed') THEN
     -- Set for a partition that was seen empty in its table before the record knew it.
     ALTER TYPE @mirror@.table_note ADD ATTRIBUTE came_empty boolean,
-      -- The stamps of its columns whose DDL a trigger has seen, and that the record lacks.
+      -- The versions of its columns whose DDL a trigger has seen, and that the record lacks.
       ADD ATTRIBUTE witnessed bigint[],
+      -- The files with which its columns were last judged, if the record lacks them.
+      ADD ATTRIBUTE files bigint[],
       -- Every name that it has had while it was excluded, and that its excluded columns have had.
       ADD ATTRIBUTE table_names text[], ADD ATTRIBUTE column_names text[];
   END IF;
@@ -63,6 +65,7 @@ BEGIN
       merged.table_names := @mirror@.either(merged.table_names, one.table_names);
       merged.column_names := @mirror@.either(merged.column_names, one.column_names);
     END IF;
+    IF one.relation = relation THEN merged.files := coalesce(merged.files, one.files); END IF;
     IF one.hidden IS NOT NULL THEN
       merged.hidden := (SELECT array_agg(DISTINCT (number, name, patterns)::@mirror@.hidden_column) FROM (
         SELECT * FROM unnest(merged.hidden) UNION ALL
