@@ -698,20 +698,51 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    void theDropOfATableDoesNotHideItsUnseenRewrite() {
-        rig.sql(
-                "CREATE TABLE gone (id int PRIMARY KEY, c int); INSERT INTO gone VALUES (1, 1); CREATE TABLE other (id int)");
-        rig.sql("CREATE TABLE sound AS TABLE gone");
+    void unreadDdlThatOverwritesTheSameThingDoesNotHideWhatWentUnseen() {
+        String rekey = "ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (%s)";
+        record Case(String unseen, String later) {}
+        Map<String, Case> cases = Map.of(
+                "swapped", new Case("ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c", "ALTER TABLE # RENAME x TO y; ALTER TABLE # RENAME c TO z"),
+                "widened", new Case("ALTER TABLE # ADD d int", "ALTER TABLE # ALTER d SET DEFAULT 1; ALTER TABLE # DROP d"),
+                "rekeyed", new Case(rekey.formatted("b"), rekey.formatted("c")),
+                "renamed", new Case("ALTER TABLE # RENAME TO aside; CREATE TABLE # ()", "DROP TABLE #; ALTER TABLE aside RENAME TO #"),
+                "narrowed", new Case("ALTER TABLE # DROP c", "DROP TABLE #"),
+                "sound", new Case("", "ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c; " + rekey.formatted("x")));
+        cases.keySet().forEach(name -> rig.sql(
+                "CREATE TABLE # (id int PRIMARY KEY, b int NOT NULL, c int); INSERT INTO # VALUES (1, 2, 3)".replace("#", name)));
+        rig.sql("CREATE TABLE other (id int)");
         rig.start();
+        rig.sql("ALTER TABLE sound ADD e int", "ALTER TABLE swapped SET (fillfactor = 90)");
+        rig.settled();
         rig.stopCaptureButKeepItsDisk();
-        rig.unannounced("ALTER TABLE gone ALTER c TYPE int USING c * 100");
+        cases.forEach((name, it) -> rig.unannounced(it.unseen().replace("#", name)));
         rig.sql("INSERT INTO other VALUES (1)");
         long inserted = rig.endOfLog();
-        rig.sql("DROP TABLE IF EXISTS sound, public.gone");
+        cases.forEach((name, it) -> rig.sql(it.later().replace("#", name)));
+        rig.expectRepairs();
         rig.startCapture();
         rig.assertMirrored();
 
         assertThat(readableAt(inserted)).containsExactlyInAnyOrder("other", "sound");
+    }
+
+    @Test
+    void theDropOfATableDoesNotHideItsUnseenRewrite() {
+        rig.sql(
+                "CREATE TABLE gone (id int PRIMARY KEY, c int); INSERT INTO gone VALUES (1, 1); CREATE TABLE other (id int)");
+        rig.sql("CREATE TABLE sound AS TABLE gone");
+        rig.sql("CREATE SCHEMA old; CREATE TABLE old.swept AS TABLE gone; CREATE TABLE old.spared AS TABLE gone");
+        rig.start();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unannounced("ALTER TABLE gone ALTER c TYPE int USING c * 100");
+        rig.unannounced("ALTER TABLE old.swept ALTER c TYPE int USING c * 100");
+        rig.sql("INSERT INTO other VALUES (1)");
+        long inserted = rig.endOfLog();
+        rig.sql("DROP TABLE IF EXISTS sound, public.gone", "DROP SCHEMA old CASCADE");
+        rig.startCapture();
+        rig.assertMirrored();
+
+        assertThat(readableAt(inserted)).containsExactlyInAnyOrder("other", "sound", "spared");
     }
 
     @Test

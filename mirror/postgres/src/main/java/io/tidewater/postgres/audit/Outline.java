@@ -1,5 +1,6 @@
 package io.tidewater.postgres.audit;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -24,21 +25,19 @@ import java.util.stream.Stream;
 /**
  * A table as {@code outline} in {@code outline.sql} gives it.
  *
- * @param key the primary key, even if the mirror cannot use it
  * @param obstacle why it cannot be mirrored now
  * @param irregularities what makes it or its partitions other than ordinary tables
  * @param attached whether it is a partition now
  * @param detaching whether one of its partitions is being detached concurrently
  * @param columnWriters by number, the transactions that last wrote a column and gave it its stamp, for dropped ones too
  * @param labelWriters by oid, the same for the enum labels among its spellings
- * @param columns by number, those that are not mirrored too
+ * @param stamps by number, those of its columns
  * @param namesake the relation that now has the name under which the mirror knows the table
  */
 record Outline(
-        int lastColumnNumber,
+        Layout layout,
         long generationStamp,
         LogTies ties,
-        List<Integer> key,
         Map<Long, Long> files,
         Optional<String> obstacle,
         List<Irregularity> irregularities,
@@ -46,13 +45,11 @@ record Outline(
         boolean detaching,
         Map<Integer, List<Long>> columnWriters,
         Map<Long, Long> labelWriters,
-        Map<Integer, Column> columns,
+        Map<Integer, Long> stamps,
         Map<Long, String> spellings,
         Optional<Long> namesake) {
     /** Among the parts that DDL wrote, how the table is stored. See {@code emit} in {@code log.sql}. */
     private static final List<Long> STORAGE = List.of(0L);
-
-    record Column(String name, long type, int typmod, long stamp) {}
 
     /**
      * @param writer the transaction that made the relation so, or a later one
@@ -76,16 +73,15 @@ record Outline(
         return outlines;
     }
 
-    /** In what the known table would give wrong answers. A name that has only been given up leads to none. */
+    /** In what the known table would give wrong answers. */
     Optional<String> damage(SourceTable known) {
-        if (lastColumnNumber != known.lastColumnNumber()
-                || (known.generationStamp() != 0 && generationStamp != known.generationStamp())
-                || !known.columns().stream().allMatch(this::keeps)
+        Optional<String> inLayout = layout.damage(known);
+        if (inLayout.isPresent()) {
+            return inLayout;
+        }
+        if ((known.generationStamp() != 0 && generationStamp != known.generationStamp())
                 || !spellings.entrySet().containsAll(known.spellings().entrySet())) {
             return Optional.of("its columns");
-        }
-        if (!known.key().isEmpty() && !key.equals(known.key())) {
-            return Optional.of("its key");
         }
         if (!files.keySet().equals(Set.copyOf(known.leaves()))) {
             return Optional.of("its partitions");
@@ -101,15 +97,6 @@ record Outline(
         return known.isMaterializedView()
                 && !ties.continues(known.ties())
                 && !writers.get().containsAll(ties.published().values());
-    }
-
-    private boolean keeps(SourceColumn known) {
-        Column now = columns.get(known.number());
-        return now != null
-                && now.type() == known.declaredType()
-                && now.typmod() == known.declaredTypmod()
-                && (now.name().equals(known.name())
-                        || columns.values().stream().noneMatch(it -> it.name().equals(known.name())));
     }
 
     /**
@@ -129,9 +116,9 @@ record Outline(
         }
         List<Long> numbers = Stream.concat(
                         known.columns().stream()
-                                .filter(column -> !keeps(column))
+                                .filter(column -> !layout.keeps(column))
                                 .map(SourceColumn::number),
-                        IntStream.rangeClosed(known.lastColumnNumber() + 1, lastColumnNumber)
+                        IntStream.rangeClosed(known.lastColumnNumber() + 1, layout.lastColumnNumber())
                                 .boxed())
                 .filter(number -> Collections.disjoint(columnWriters.getOrDefault(number, List.of()), writers.get()))
                 .map(Integer::longValue)
@@ -154,8 +141,6 @@ record Outline(
     /** Whether the definition of a known column has been written since. */
     boolean redefines(SourceTable known) {
         return known.columns().stream()
-                .anyMatch(column -> Optional.ofNullable(columns.get(column.number()))
-                        .filter(now -> now.stamp() == column.stamp())
-                        .isEmpty());
+                .anyMatch(column -> !Objects.equals(stamps.get(column.number()), column.stamp()));
     }
 }

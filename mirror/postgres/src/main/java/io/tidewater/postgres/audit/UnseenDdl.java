@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * commit waits for a look at the source's catalog that sees its work. One look serves all the log up to then.
  *
  * <p>That catalog is ahead of the stream. A table for which notices are on their way is therefore judged in full once they have
- * come, and after each of them for what the rest cannot explain. It runs on capture's thread.
+ * come, and after each of them by {@linkplain FoundTable what the next found} and for what the rest cannot explain. It runs on capture's thread.
  */
 final class UnseenDdl {
     private static final Duration LEAST_REST = Duration.ofMillis(20);
@@ -152,6 +152,8 @@ final class UnseenDdl {
         // After the outlines, so that it has the notices of all DDL that they show.
         Multimap<Long, Long> awaited = receipts.awaited(endOfCommit);
         Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
+        Supplier<Map<Long, FoundTable>> found =
+                Suppliers.memoize(() -> FoundTable.of(receipts.link(), oids, catalog.authorship()));
         for (long oid : oids) {
             Optional<MirroredTable> table = known(oid);
             List<Long> leaves = table.map(it -> it.source().leaves()).orElse(List.of());
@@ -173,6 +175,12 @@ final class UnseenDdl {
                 catalog.copyAgain(table.get(), MirrorCatalog.MAY_BE_REFRESHED);
             } else if (!putOff.containsKey(oid)) {
                 compare(table.get(), now);
+                continue;
+            }
+            Optional<String> earlierDamage = Optional.ofNullable(found.get().get(oid))
+                    .flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
+            if (earlierDamage.isPresent()) {
+                onDamage.accept(table.get(), earlierDamage.get());
             } else if (now == null) {
                 catalog.unexplainedFiles()
                         .foundAtDrop(

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.schema;
 
+import java.util.Objects;
 import com.google.common.collect.Sets;
 import io.tidewater.table.schema.SourceView;
 import java.util.Comparator;
@@ -113,6 +114,11 @@ public final class Authorship {
     /** As of the last commit, or zero if no description has given it. */
     public long schemaOf(long relation) {
         return Optional.ofNullable(authors.get(relation)).map(Author::schema).orElse(0L);
+    }
+
+    /** The same for the transaction that last told of it. */
+    public long writerOf(long relation) {
+        return schemaOf(relation) == 0 ? 0 : Objects.requireNonNull(authors.get(relation)).writer();
     }
 
     /** Whether a description could not see the relation's last one. */

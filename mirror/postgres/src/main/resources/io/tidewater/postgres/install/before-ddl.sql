@@ -116,20 +116,6 @@ BEGIN
   END LOOP;
 END $$;
 
--- Other DDL tells in its notice which files it found, but a dropped table has none to tell of. See UnseenDdl.
--- No message ends at the place of these receipts, so they vouch for none.
-CREATE OR REPLACE FUNCTION @mirror@.note_files_before_drop (statement text, path name[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  -- The text may be that of a long script.
-  IF current_setting('@mirror@.dropping', true) = hashtext(statement)::text OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
-  PERFORM set_config('@mirror@.dropping', hashtext(statement)::text, true);
-  INSERT INTO @mirror@.receipts (writer, place, relation, subtransaction, files)
-  SELECT pg_current_xact_id(), pg_current_wal_insert_lsn() - 1, oid::bigint, xid(pg_current_xact_id()), ARRAY[relfilenode, reltoastrelid]::bigint[]
-  FROM pg_class WHERE relkind = 'r' AND oid = ANY (ARRAY(
-    SELECT unnest(@mirror@.parts(t)) FROM regexp_matches(statement, 'drop[[:space:]]+table[^;]*', 'gi') hit,
-      @mirror@.tables_between(hit[1], '(?:drop table (?:if exists )?|,[[:space:]]*)', '', path) t WHERE @mirror@.is_published(t)));
-END $$;
-
 CREATE OR REPLACE FUNCTION @mirror@.before_ddl (tag text, statement text, nested boolean, path name[], path_setting text) RETURNS void LANGUAGE plpgsql
 SET
   search_path = pg_catalog,
@@ -145,8 +131,6 @@ BEGIN
     RETURN;
   ELSIF tag IN ('CREATE TRIGGER', 'DROP TRIGGER', 'COMMENT') THEN
     IF statement ~* 'trigger|SQL function' AND @mirror@.message_prefix() IS NOT NULL THEN PERFORM @mirror@.save_notes(statement); END IF;
-  ELSIF tag = 'DROP TABLE' THEN
-    PERFORM @mirror@.note_files_before_drop(statement, path);
   ELSIF tag = 'ALTER PUBLICATION' THEN
     -- Restoring part of a dump adds a table that was published when it was created.
     PERFORM @mirror@.stand_aside(t, false) FROM @mirror@.tables_between(statement, 'alter publication @mirror@ add table (?:only )?', '', path) t;

@@ -316,22 +316,30 @@ END $$;
 
 -- This comes last, so that the event triggers ignore the DDL above.
 -- It runs under the caller's search path, which it passes on. So every name here, operators too, must be qualified.
-CREATE OR REPLACE FUNCTION @mirror@.on_ddl () RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- Being stable, it keeps the snapshot from before the statement, and so does as_found. The volatile functions take new ones.
+CREATE OR REPLACE FUNCTION @mirror@.on_ddl () RETURNS event_trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
 DECLARE
   stack pg_catalog.text;
   nested pg_catalog.bool;
   -- Text that has the statement in it, unless an SQL function runs it.
   statement pg_catalog.text COLLATE pg_catalog."C";
   starting pg_catalog.bool := TG_EVENT OPERATOR(pg_catalog.=) 'ddl_command_start';
+  -- The relations that this event's notices name, as emit lists them, and those of an event that it runs within.
+  named pg_catalog.oid[];
+  named_outside pg_catalog.text := pg_catalog.current_setting('@mirror@.named', true);
 BEGIN
   PERFORM @mirror@.witness(TG_EVENT);
-  IF starting AND TG_TAG OPERATOR(pg_catalog.!~) '^(ALTER TABLE|DROP TABLE|ALTER PUBLICATION|CREATE TRIGGER|DROP TRIGGER|DROP INDEX|COMMENT)$' THEN RETURN; END IF;
+  IF starting AND TG_TAG OPERATOR(pg_catalog.!~) '^(ALTER TABLE|ALTER PUBLICATION|CREATE TRIGGER|DROP TRIGGER|DROP INDEX|COMMENT)$' THEN RETURN; END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
   nested := pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.>) 0;
   statement := CASE WHEN nested THEN stack ELSE pg_catalog.current_query() END;
   IF starting THEN
     PERFORM @mirror@.before_ddl(TG_TAG, statement, nested, pg_catalog.current_schemas(true), pg_catalog.current_setting('search_path'));
-  ELSE
-    PERFORM @mirror@.after_ddl(TG_EVENT, TG_TAG, statement);
+    RETURN;
   END IF;
+  PERFORM pg_catalog.set_config('@mirror@.named', '', true);
+  PERFORM @mirror@.after_ddl(TG_EVENT, TG_TAG, statement);
+  named := pg_catalog.string_to_array(pg_catalog.ltrim(pg_catalog.current_setting('@mirror@.named')), ' ');
+  IF pg_catalog.cardinality(named) OPERATOR(pg_catalog.>) 0 THEN PERFORM @mirror@.keep_found(@mirror@.as_found(named)); END IF;
+  PERFORM pg_catalog.set_config('@mirror@.named', COALESCE(named_outside, ''), true);
 END $$;

@@ -31,6 +31,7 @@ CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE pl
 DECLARE
   content bytea;
   subtransaction text;
+  named bigint;
 BEGIN
   IF message->>'kind' = 'view' AND NOT @mirror@.is_convertible(message::text) THEN
     -- Without a heading it is no mirrored view.
@@ -58,5 +59,9 @@ BEGIN
     ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT 0 WHERE message ->> 'kind' = 'rewriting'
       UNION ALL SELECT attnum FROM pg_attribute
       WHERE attrelid = (message ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
-  FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL;
+  FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL
+  RETURNING relation INTO named;
+  IF named >= 16384 THEN
+    PERFORM set_config('@mirror@.named', concat(current_setting('@mirror@.named', true), ' ', named), true);
+  END IF;
 END $$;

@@ -76,15 +76,59 @@ DO $$ BEGIN
   DROP FUNCTION IF EXISTS @mirror@.maker, @mirror@.looks_rebuilt, @mirror@.oids_between, @mirror@.versions;
 END $$;
 
+-- What only an exclusive lock on a table can change, apart from its files. It reads nothing but the snapshot.
+CREATE OR REPLACE FUNCTION @mirror@.layout (root oid, omitted smallint[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (
+  SELECT jsonb_build_object('schema', relnamespace::bigint, 'name', relname, 'last_column_number', relnatts,
+    'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable LIMIT 1), '{}'),
+    'columns', (SELECT coalesce(jsonb_object_agg(attnum, jsonb_build_object('name', attname, 'type', atttypid::bigint, 'typmod', atttypmod)), '{}')
+      FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attnum <> ALL (omitted)))
+  FROM pg_class WHERE oid = root AND relkind <> 'v' LIMIT 1);
+END $$;
+
+-- By oid, these tables as the caller's snapshot has them. One that this transaction may have altered by then has no origin.
+CREATE OR REPLACE FUNCTION @mirror@.as_found (tables oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE
+SET
+  search_path = pg_catalog,
+  pg_temp
+SET
+  enable_seqscan = off
+SET
+  jit = off AS $$
+BEGIN RETURN (
+  SELECT jsonb_object_agg(id, jsonb_build_object('layout', layout, 'files', @mirror@.files_of(id), 'origin', CASE WHEN NOT EXISTS (
+    SELECT FROM (SELECT xmin FROM pg_class WHERE oid = id UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = id) rows(writer)
+    WHERE age(writer) <= age(xid(pg_current_xact_id()))) THEN @mirror@.origin(id) END))
+  FROM (SELECT DISTINCT unnest(tables)) named(id), @mirror@.layout(id, '{}') layout WHERE layout IS NOT NULL);
+END $$;
+
+-- A statement overwrites what would show DDL that went unseen before it, so this keeps that. See UnseenDdl.
+CREATE OR REPLACE FUNCTION @mirror@.keep_found (tables jsonb) RETURNS void LANGUAGE plpgsql
+SET
+  search_path = pg_catalog,
+  pg_temp
+SET
+  enable_seqscan = off
+SET
+  jit = off AS $$
+BEGIN
+  INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), key::bigint,
+    CASE WHEN value -> 'origin' <> 'null' AND @mirror@.is_convertible(value::text) THEN value - 'files' ELSE 'null' END
+  FROM jsonb_each(tables) WHERE value -> 'layout' IS DISTINCT FROM @mirror@.layout(key::oid, '{}');
+  -- Other notices tell which files they found. No message ends at the place of these receipts, so they vouch for none.
+  INSERT INTO @mirror@.receipts (writer, place, relation, subtransaction, files)
+  SELECT pg_current_xact_id(), pg_current_wal_insert_lsn() - 1, key::bigint, xid(pg_current_xact_id()),
+    ARRAY(SELECT jsonb_array_elements(value -> 'files')::bigint)
+  FROM jsonb_each(tables) WHERE NOT @mirror@.still_exists(key::oid);
+END $$;
+
 -- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE spellings json := @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid)));
   obstacle text := @mirror@.obstacle(root);
-  unwitnessed smallint[] := @mirror@.unwitnessed_columns(root);
 BEGIN RETURN (
   SELECT json_build_object(
-    'last_column_number', relnatts, 'generation_stamp', @mirror@.generation_stamp(root), 'ties', @mirror@.ties(root),
-    'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable), '{}'),
+    'layout', @mirror@.layout(root, @mirror@.unwitnessed_columns(root)), 'generation_stamp', @mirror@.generation_stamp(root), 'ties', @mirror@.ties(root),
     'files', @mirror@.files(ARRAY(SELECT @mirror@.leaves(root))),
     'obstacle', obstacle,
     'irregularities', ARRAY(SELECT json_build_object('relation', relation::bigint, 'writer', writer::text::bigint, 'in_storage', writer = c.xmin)
@@ -96,9 +140,8 @@ BEGIN RETURN (
       FROM pg_attribute WHERE attrelid = root AND attnum > 0),
     'label_writers', (SELECT coalesce(json_object_agg(oid, xmin::text::bigint), '{}')
       FROM pg_enum WHERE oid = ANY (ARRAY(SELECT json_object_keys(spellings)::oid))),
-    'columns', (SELECT coalesce(json_object_agg(attnum, json_build_object(
-        'name', attname, 'type', atttypid::bigint, 'typmod', atttypmod, 'stamp', @mirror@.stamp(root, attnum))), '{}')
-      FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attnum <> ALL (unwitnessed)),
+    'stamps', (SELECT coalesce(json_object_agg(attnum, @mirror@.stamp(root, attnum)), '{}')
+      FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped),
     'spellings', spellings,
     'namesake', (SELECT other.oid::bigint FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
       WHERE other.relname = former_name::name AND nspname = former_schema::name))

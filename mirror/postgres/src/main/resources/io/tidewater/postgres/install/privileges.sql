@@ -12,6 +12,7 @@ BEGIN
       -- pg_dump locks and reads every table.
       ('SELECT', 'TABLE @mirror@.at_commit', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.commit_hook', 'PUBLIC'),
+      ('SELECT', 'TABLE @mirror@.findings', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.receipts', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.scratch', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.view_locks', 'PUBLIC')),
@@ -39,7 +40,7 @@ END $$;
 DO $$
 DECLARE own regclass;
 BEGIN
-  FOREACH own IN ARRAY '{@mirror@.at_commit, @mirror@.commit_hook, @mirror@.receipts, @mirror@.scratch, @mirror@.view_locks}'::regclass[] LOOP
+  FOREACH own IN ARRAY '{@mirror@.at_commit, @mirror@.commit_hook, @mirror@.findings, @mirror@.receipts, @mirror@.scratch, @mirror@.view_locks}'::regclass[] LOOP
     IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = own AND tgname = 'refuse') THEN
       EXECUTE format('CREATE TRIGGER refuse BEFORE INSERT OR UPDATE OR DELETE ON %s
         WHEN (NOT has_schema_privilege(%L, %L)) EXECUTE FUNCTION @mirror@.refuse()', own, '@mirror@', 'CREATE');

@@ -24,6 +24,11 @@ DO $$ BEGIN
     -- The catalog forgets that once VACUUM FULL or the like, which leaves no receipt, writes the same row.
     ALTER TABLE @mirror@.receipts ADD written bigint[];
   END IF;
+  IF to_regclass('@mirror@.findings') IS NULL THEN
+    -- Each table as a statement found it that changed its layout. JSON's null if that is not known, as for earlier notices.
+    CREATE UNLOGGED TABLE @mirror@.findings (writer xid8 NOT NULL, place pg_lsn NOT NULL, relation bigint NOT NULL, found jsonb NOT NULL);
+    INSERT INTO @mirror@.findings SELECT writer, place, relation, 'null' FROM @mirror@.receipts WHERE relation IS NOT NULL;
+  END IF;
 END $$;
 
 -- Running an older version puts back an emit that writes none.
@@ -61,8 +66,9 @@ $$;
 -- Receipts start with the installation, and again after a crash or failover has emptied the table.
 CREATE OR REPLACE FUNCTION @mirror@.tend_receipts () RETURNS void LANGUAGE sql AS $$
   INSERT INTO @mirror@.receipts SELECT pg_current_xact_id(), '0/0' WHERE @mirror@.receipts_start() IS NULL AND @mirror@.writes_receipts();
-  DELETE FROM @mirror@.receipts
-  WHERE place > '0/0' AND place < (SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = '@mirror@')
+  WITH slot AS MATERIALIZED (SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = '@mirror@'),
+  passed AS (DELETE FROM @mirror@.findings WHERE place < (TABLE slot))
+  DELETE FROM @mirror@.receipts WHERE place > '0/0' AND place < (TABLE slot)
 $$;
 
 -- The stream gives only the low half of a transaction's id. No row means that its commit is not yet visible.
