@@ -52,12 +52,11 @@ The age of each pattern, its stamp and its list of earlier tables; `had_forgotte
 
 A migration between an uninstall and a dump can give excluded values a mirrored name, and leave the very catalog that there would be without it. Withholding everything would cost every feed at each major upgrade, and withholding the columns of the same type would miss a table that is made again. So `postgres install` and capture refuse until `source.revision` is raised. The operator's word is all that this proves.
 
-An unseen `USING` was hidden by ordinary DDL on its column, whose own stamp vouched for it. Now each statement first lists the columns that no trigger has witnessed (`save_unwitnessed`). That reads the whole record while anything is excluded, which was not timed. Judging only at the statement's end would withhold a column that is altered after a harmless `VACUUM FULL`.
+An unseen `USING` was hidden by ordinary DDL on its column, whose own stamp vouched for it. Now each statement first lists the columns that no trigger has witnessed, and [only a rewrite that a trigger saw is trusted](hidden-ddl.md#an-unseen-using). That reads the whole record while anything is excluded, which was not timed. Judging only at the statement's end would withhold a column that is altered after a harmless `VACUUM FULL`.
 
 ## Left
 
 - Values that the application itself writes into a mirrored column.
-- An unseen `USING`, if ordinary DDL on that column was already waiting for its lock, or came before it in the same transaction. Both were found by reading.
 
 ## An independent try
 

@@ -47,7 +47,7 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D6 | No promise rests on clocks; a pause anywhere or a late request does no harm (architecture). | Any breach after a pause or clock jump. |
 | D7 | Service goes on with one source and one store node down, paused, cut off or wiped, and one apply and one query node left. Targets: 3 s without writes, 10 s stale. | Writes or reads stop. |
 | D8 | Nothing is lost with any crashes, power cuts, one empty or old disk a group, or any loss of apply and query disks. | As B1. |
-| D9 | Source away: reads go on. Store away: cached reads go on, others get `57P03`, the source writes up to its bound. Apply away or paused: `live` stays fresh. | Hang, wrong error, stale `live`. |
+| D9 | Source away: reads go on, those by the source's privileges for `query.source_access_timeout`. Store away: cached reads go on, others get `57P03`, the source writes up to its bound. Apply away or paused: `live` stays fresh. | Hang, wrong error, stale `live`. |
 | D10 | A query member returns by starting on the same machine with any folder. | Lasting `57P03` with all nodes up. |
 | D11 | A source older than the mirror refuses writes; unproven voters wait; a replaced voter's old process is shut out (deployment). | A position used twice. |
 | D12 | A full or slow leader hands over. A full disk loses nothing and is named (operating). | Stall; loss. |

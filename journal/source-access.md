@@ -28,6 +28,25 @@ A read of `applied` and a later statement of a `REPEATABLE READ` block went by w
 Old positions have tables that the source has dropped, and `applied` would lose each swapped model for one round of apply. So a dropped table keeps its last entry. A `REVOKE` and a `DROP`
 between two looks would leave a rule that is too wide, so any DDL that can narrow access ends all such entries.
 
+## While capture is silent
+
+**Problem.** With capture down, a revoked role read on without a bound. But reads are meant to lag under faults, not to fail. No option but the last was built.
+
+| option | why not |
+|---|---|
+| Serve by what is known | The revoked user sees only rows that were once open to it, but for as long as the outage lasts, and the source's administrator is not told. |
+| Query nodes ask the source | They would need its credentials and a way to it, and the rule for an unreachable source would still be needed. |
+| Serve while the source is down too, since nobody can revoke then | Nothing tells a source that is down from one that only capture cannot reach. |
+| Refuse after a few seconds | Each restart or failover of capture or PostgreSQL would fail every portal. |
+| Refuse all but the owner | A grant made here does not depend on the source. |
+| **After a minute, refuse what goes by the source's privileges** | Chosen. It is twice the healthy bound on lag, and what a node that is cut off from the store gets. |
+
+Data may still lag without a bound; only permissions expire. The price is that a portal on `--as-source` is down during a long outage of the source, capture or the store, and during the new copy after a restore.
+The time is a setting of its own, so that choosing otherwise does not also lengthen `query.access_timeout`.
+
+A node counts by its own steady clock from the last new position of `live` or the last new bulletin. Capture renews an unchanged look every 5 s while it publishes nothing, so waiting for apply or copying after a lost slot closes nothing.
+Other machines' clocks only date a sign between two of the node's own checks. So a node that starts during an outage does not get a fresh minute, and a wrong clock costs at most that minute, once.
+
 ## Users that are not `--as-source`
 
 They need no privilege at the source on an ordinary table, since existing users have none. On a restricted one they need the role's `SELECT` too: a policy `TO PUBLIC` often counts on it.

@@ -2,18 +2,23 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Environment;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.AccessBulletins;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What capture records of the source's roles, privileges and policies, and when. */
@@ -125,6 +130,32 @@ class AccessRecordTest extends OnEachVersion {
         long now = oid(rig.settled(), "t");
         assertThat(record().about(rig.published().database()).relation(now)).isPresent();
         assertThat(record().about(before.database()).relation(now)).isEmpty();
+    }
+
+    @Test
+    void anUnchangedRecordIsRenewedWhileNothingIsPublished() {
+        rig.start();
+        Attributes published = rig.settled().database();
+        var released = new CompletableFuture<Void>();
+        rig.store.follow((verb, key) -> {
+            if (verb == FaultyStore.Verb.CREATE && key.startsWith("metalog/")) {
+                released.join();
+            }
+            return FaultyStore.Fault.NONE;
+        });
+        var bulletins = new AccessBulletins(rig.store, Environment.SYSTEM);
+        try {
+            Eventually.until("a bulletin says what the mirror says", () -> {
+                bulletins.refresh();
+                return bulletins
+                        .current()
+                        .filter(it ->
+                                it.supersedes(published) && it.entries().equals(published.topic(SourceAccess.TOPIC)))
+                        .isPresent();
+            });
+        } finally {
+            released.complete(null);
+        }
     }
 
     private SourceAccess record() {

@@ -702,14 +702,27 @@ class MigrationTest extends OnEachVersion {
         String rekey = "ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (%s)";
         record Case(String unseen, String later) {}
         Map<String, Case> cases = Map.of(
-                "swapped", new Case("ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c", "ALTER TABLE # RENAME x TO y; ALTER TABLE # RENAME c TO z"),
-                "widened", new Case("ALTER TABLE # ADD d int", "ALTER TABLE # ALTER d SET DEFAULT 1; ALTER TABLE # DROP d"),
+                "swapped",
+                        new Case(
+                                "ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c",
+                                "ALTER TABLE # RENAME x TO y; ALTER TABLE # RENAME c TO z"),
+                "widened",
+                        new Case(
+                                "ALTER TABLE # ADD d int", "ALTER TABLE # ALTER d SET DEFAULT 1; ALTER TABLE # DROP d"),
                 "rekeyed", new Case(rekey.formatted("b"), rekey.formatted("c")),
-                "renamed", new Case("ALTER TABLE # RENAME TO aside; CREATE TABLE # ()", "DROP TABLE #; ALTER TABLE aside RENAME TO #"),
+                "renamed",
+                        new Case(
+                                "ALTER TABLE # RENAME TO aside; CREATE TABLE # ()",
+                                "DROP TABLE #; ALTER TABLE aside RENAME TO #"),
                 "narrowed", new Case("ALTER TABLE # DROP c", "DROP TABLE #"),
-                "sound", new Case("", "ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c; " + rekey.formatted("x")));
-        cases.keySet().forEach(name -> rig.sql(
-                "CREATE TABLE # (id int PRIMARY KEY, b int NOT NULL, c int); INSERT INTO # VALUES (1, 2, 3)".replace("#", name)));
+                "sound",
+                        new Case(
+                                "",
+                                "ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c; " + rekey.formatted("x")));
+        cases.keySet()
+                .forEach(name -> rig.sql(
+                        "CREATE TABLE # (id int PRIMARY KEY, b int NOT NULL, c int); INSERT INTO # VALUES (1, 2, 3)"
+                                .replace("#", name)));
         rig.sql("CREATE TABLE other (id int)");
         rig.start();
         rig.sql("ALTER TABLE sound ADD e int", "ALTER TABLE swapped SET (fillfactor = 90)");
@@ -724,6 +737,21 @@ class MigrationTest extends OnEachVersion {
         rig.assertMirrored();
 
         assertThat(readableAt(inserted)).containsExactlyInAnyOrder("other", "sound");
+    }
+
+    @Test
+    void unreadDdlIsNotBlamedForWhatAnotherEventTriggerRunsWithinIt() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE other (id int)", """
+                CREATE FUNCTION follow() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+                  IF (SELECT relnatts FROM pg_class WHERE relname = 't') = 2 THEN ALTER TABLE public.t ADD third int; END IF;
+                END $$; CREATE EVENT TRIGGER early ON ddl_command_end EXECUTE FUNCTION follow()""");
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "t").id();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql("INSERT INTO other VALUES (1)", "ALTER TABLE t ADD second int");
+        rig.startCapture();
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }
 
     @Test

@@ -29,15 +29,18 @@ record FoundTable(Layout layout, Origin origin) {
 
     /** By oid. A statement that began before the last description had committed tells nothing. */
     static Map<Long, FoundTable> of(SourceConnection link, Collection<Long> oids, Authorship authorship) {
-        List<Long> described = oids.stream().filter(oid -> authorship.writerOf(oid) != 0).toList();
+        List<Long> described =
+                oids.stream().filter(oid -> authorship.writerOf(oid) != 0).toList();
         return link
                 .query(
                         QUERY,
-                        row -> Map.entry(row.getLong(1), Json.parse(row.getString(2).getBytes(UTF_8), FoundTable.class)),
+                        row -> Map.entry(
+                                row.getLong(1), Json.parse(row.getString(2).getBytes(UTF_8), FoundTable.class)),
                         Longs.toArray(described),
                         described.stream().mapToLong(authorship::writerOf).toArray())
                 .stream()
-                .filter(found -> !authorship.isOvertaken(found.getKey(), found.getValue().origin()))
+                .filter(found ->
+                        !authorship.isOvertaken(found.getKey(), found.getValue().origin()))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 

@@ -18,7 +18,8 @@ record Layout(long schema, String name, int lastColumnNumber, List<Integer> key,
 
     /** In what the known table's columns or key would give wrong answers. A name that has only been given up leads to none. */
     Optional<String> damage(SourceTable known) {
-        if (lastColumnNumber != known.lastColumnNumber() || !known.columns().stream().allMatch(this::keeps)) {
+        if (lastColumnNumber != known.lastColumnNumber()
+                || !known.columns().stream().allMatch(this::keeps)) {
             return Optional.of("its columns");
         }
         return known.key().isEmpty() || key.equals(known.key()) ? Optional.empty() : Optional.of("its key");

@@ -1,12 +1,12 @@
 package io.tidewater.postgres.schema;
 
-import java.util.Objects;
 import com.google.common.collect.Sets;
 import io.tidewater.table.schema.SourceView;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -118,7 +118,9 @@ public final class Authorship {
 
     /** The same for the transaction that last told of it. */
     public long writerOf(long relation) {
-        return schemaOf(relation) == 0 ? 0 : Objects.requireNonNull(authors.get(relation)).writer();
+        return schemaOf(relation) == 0
+                ? 0
+                : Objects.requireNonNull(authors.get(relation)).writer();
     }
 
     /** Whether a description could not see the relation's last one. */

@@ -324,6 +324,7 @@ DECLARE
   -- Text that has the statement in it, unless an SQL function runs it.
   statement pg_catalog.text COLLATE pg_catalog."C";
   starting pg_catalog.bool := TG_EVENT OPERATOR(pg_catalog.=) 'ddl_command_start';
+  depth pg_catalog.int4 := @mirror@.depth_at(TG_EVENT);
   -- The relations that this event's notices name, as emit lists them, and those of an event that it runs within.
   named pg_catalog.oid[];
   named_outside pg_catalog.text := pg_catalog.current_setting('@mirror@.named', true);
@@ -339,7 +340,7 @@ BEGIN
   END IF;
   PERFORM pg_catalog.set_config('@mirror@.named', '', true);
   PERFORM @mirror@.after_ddl(TG_EVENT, TG_TAG, statement);
-  named := pg_catalog.string_to_array(pg_catalog.ltrim(pg_catalog.current_setting('@mirror@.named')), ' ');
-  IF pg_catalog.cardinality(named) OPERATOR(pg_catalog.>) 0 THEN PERFORM @mirror@.keep_found(@mirror@.as_found(named)); END IF;
+  named := pg_catalog.string_to_array(pg_catalog.ltrim(pg_catalog.current_setting('@mirror@.named', true)), ' ');
+  IF pg_catalog.cardinality(named) OPERATOR(pg_catalog.>) 0 THEN PERFORM @mirror@.keep_found(@mirror@.as_found(named, depth)); END IF;
   PERFORM pg_catalog.set_config('@mirror@.named', COALESCE(named_outside, ''), true);
 END $$;

@@ -86,8 +86,21 @@ BEGIN RETURN (
   FROM pg_class WHERE oid = root AND relkind <> 'v' LIMIT 1);
 END $$;
 
--- By oid, these tables as the caller's snapshot has them. One that this transaction may have altered by then has no origin.
-CREATE OR REPLACE FUNCTION @mirror@.as_found (tables oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE
+-- Counts the statements that are under way at an event. Another event trigger may run one within another.
+CREATE OR REPLACE FUNCTION @mirror@.depth_at (event text) RETURNS int LANGUAGE plpgsql
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+DECLARE depth int := coalesce(nullif(current_setting('@mirror@.depth', true), '')::int, 0) + (event = 'ddl_command_start')::int;
+BEGIN
+  -- A statement that commits halfway loses the count.
+  PERFORM set_config('@mirror@.depth', greatest(0, depth - (event = 'ddl_command_end')::int)::text, true);
+  RETURN depth;
+END $$;
+
+-- By oid, these tables as the snapshot of the caller has them. Within another statement it shows changes that no notice has
+-- told of yet, so they get no origin.
+CREATE OR REPLACE FUNCTION @mirror@.as_found (tables oid[], depth int) RETURNS jsonb LANGUAGE plpgsql STABLE
 SET
   search_path = pg_catalog,
   pg_temp
@@ -96,9 +109,7 @@ SET
 SET
   jit = off AS $$
 BEGIN RETURN (
-  SELECT jsonb_object_agg(id, jsonb_build_object('layout', layout, 'files', @mirror@.files_of(id), 'origin', CASE WHEN NOT EXISTS (
-    SELECT FROM (SELECT xmin FROM pg_class WHERE oid = id UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = id) rows(writer)
-    WHERE age(writer) <= age(xid(pg_current_xact_id()))) THEN @mirror@.origin(id) END))
+  SELECT jsonb_object_agg(id, jsonb_build_object('layout', layout, 'files', @mirror@.files_of(id), 'origin', CASE WHEN depth = 1 THEN @mirror@.origin(id) END))
   FROM (SELECT DISTINCT unnest(tables)) named(id), @mirror@.layout(id, '{}') layout WHERE layout IS NOT NULL);
 END $$;
 

@@ -157,7 +157,8 @@ class WokenNodeTest {
 
     @Test
     void aNodeThatStartsWhileCaptureIsDownGoesByTheAgeOfTheLastCommit() {
-        var silence = new CaptureSilence(server.mirror, server.access.bulletins(), server.accessClock, Duration.ofMinutes(1));
+        var silence =
+                new CaptureSilence(server.mirror, server.access.bulletins(), server.accessClock, Duration.ofMinutes(1));
         assertThat(silence.hasLasted()).isTrue();
 
         server.mirror.describe(database(1, ANA));
