@@ -152,7 +152,8 @@ class StandbyTest {
                 rig.asUnannounced("INSERT INTO t VALUES (2); ALTER TABLE t ALTER id TYPE int USING id * 100"));
         Eventually.until(
                 "the commit is in the log",
-                () -> !rig.query("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name <> 'tidewater'")
+                () -> !rig.query(
+                                "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name <> 'tidewater'")
                         .isEmpty());
         long afterCommit = rig.endOfLog();
         rig.awaitProblem("waiting for the synchronous standby");

@@ -169,17 +169,16 @@ final class UnseenDdl {
             if (table.isEmpty() || !catalog.files().knowsAll(leaves)) {
                 continue;
             }
+            Optional<String> earlierDamage = Optional.ofNullable(
+                            putOff.containsKey(oid) ? found.get().get(oid) : null)
+                    .flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
             if (now != null
                     && now.mayBeRefreshedUnseen(table.get().source(), putOff.containsKey(oid) ? writers : Set::of)) {
                 requests.announce(oid);
                 catalog.copyAgain(table.get(), MirrorCatalog.MAY_BE_REFRESHED);
             } else if (!putOff.containsKey(oid)) {
                 compare(table.get(), now);
-                continue;
-            }
-            Optional<String> earlierDamage = Optional.ofNullable(found.get().get(oid))
-                    .flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
-            if (earlierDamage.isPresent()) {
+            } else if (earlierDamage.isPresent()) {
                 onDamage.accept(table.get(), earlierDamage.get());
             } else if (now == null) {
                 catalog.unexplainedFiles()
