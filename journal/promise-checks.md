@@ -523,3 +523,10 @@ Five recorders ran side by side, once, at a load of 200 to 340. None found a los
 | Tenants under row security on five, 2147477 | 10 | Held |
 | The built-in source, 2147470 | 7 | **Failed:** two reads of a feed got `72000` early. They look like the known issue, and were not traced. |
 | PostgreSQL, 2147471 | 4 | Held |
+
+### The early `72000` of feeds, traced
+
+`built-in` ran on seed 9004901 at `59e2f52a`, with more frequent DDL and only the quick compiler, at a load of 50 to 200: 4 faults, 35,027 commits, 51 with DDL, and 22,147 right answers.
+
+- **D15 failed on 35 feed reads, by a rule from 0.4.0.** In each, the table's name had been dropped or renamed away after the read's bound, and [the manual](../docs/reference/change-feed.md#missed-entries) has such a read fail. None of 1,227 answered feed reads had such a bound. The same record held with that rule, checked both ways.
+- **D7 failed.** Before any fault, a query node turned its clients away since its calls to its peers were slow, and 12 reads lost their connections. The 11 nodes had 8 cores that others used too. That is open.

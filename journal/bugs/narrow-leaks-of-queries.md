@@ -17,7 +17,7 @@
 | A paused worker held its queries for a minute. | The node resumes it within 2 s. | |
 
 **The two failures of the last promise check.** Their records were not kept, so neither was traced.
-The needless `72000` above is the only known cause of the one. The read that outlasted its time-out came before any fault, so no worker was paused then. [Its likely cause](time-out-for-each-step.md) was found later.
+The needless `72000` above is the only known cause of the one, besides [a rule of the recorder](../promise-checks.md#the-early-72000-of-feeds-traced). The read that outlasted its time-out came before any fault, so no worker was paused then. [Its likely cause](time-out-for-each-step.md) was found later.
 
 **Not mended.**
 
