@@ -127,7 +127,9 @@ public final class TestCluster implements AutoCloseable {
             }
             line.addAll(List.of("--base-port", Integer.toString(claimedPort.orElseThrow())));
         }
-        return execute(new ProcessBuilder(line));
+        var builder = new ProcessBuilder(line);
+        builder.environment().putAll(NodeCompiler.variables());
+        return execute(builder);
     }
 
     /** Runs any program with the variables of {@code tidewater env}. */
