@@ -81,6 +81,10 @@ public final class CompanionSession implements AutoCloseable {
         return lease.names().contains(relation);
     }
 
+    public List<TemporaryRelation> temporaryRelations() {
+        return lease.relations();
+    }
+
     public TemporaryUse useIn(SqlText text) {
         return new TemporaryUse(text, lease.names());
     }
@@ -259,7 +263,7 @@ public final class CompanionSession implements AutoCloseable {
                         }
                     }));
             return writes
-                    ? lease.write(workspace.link(), setup, statement)
+                    ? lease.write(workspace.link(), setup, text.isKeyword(0, "create", "alter", "drop"), statement)
                     : lease.read(workspace.link(), setup, statement);
         });
     }

@@ -1,5 +1,7 @@
 package io.tidewater.companion;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.tidewater.companion.schema.ObjectName;
 import io.tidewater.companion.server.Link;
@@ -8,6 +10,7 @@ import io.tidewater.companion.server.Workspace;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +48,7 @@ final class Lease {
     private @Nullable Mark pending;
     private Set<String> names = Set.of();
     private Set<String> namesAtBegin = Set.of();
+    private List<TemporaryRelation> relations = List.of();
     private boolean writing;
 
     /** Whether the open transaction holds more than the statement under way, which could be run again. */
@@ -61,6 +65,10 @@ final class Lease {
     /** Of the session's temporary tables, views and indexes. */
     Set<String> names() {
         return names;
+    }
+
+    List<TemporaryRelation> relations() {
+        return names.isEmpty() ? List.of() : relations;
     }
 
     /** The source's objects that temporary ones may be bound to. They must stay current, though no statement names them. */
@@ -107,7 +115,8 @@ final class Lease {
         }
     }
 
-    <T> T write(Link link, String setup, Supplier<T> statement) {
+    /** @param defines false if it changes only rows */
+    <T> T write(Link link, String setup, boolean defines, Supplier<T> statement) {
         endHold = endHold != null ? endHold : companion.hold();
         String begin = writing ? "" : readOnly ? "BEGIN READ ONLY;" : "BEGIN;";
         namesAtBegin = writing ? namesAtBegin : names;
@@ -127,7 +136,7 @@ final class Lease {
             undo(link, UNDO_STATEMENT);
             throw e;
         }
-        runAndList(link, "RELEASE statement");
+        runAndList(link, "RELEASE statement", defines);
         hasEarlierSteps = true;
         return result;
     }
@@ -138,8 +147,13 @@ final class Lease {
         }
     }
 
-    private void runAndList(Link link, String command) {
+    /** It describes the relations at once, since the catalog may be read while the link is in the middle of a statement. */
+    private void runAndList(Link link, String command, boolean mayBeRedefined) {
+        Set<String> before = names;
         names = Set.copyOf(link.column("%s; SELECT %s.temporary_names()".formatted(command, ObjectName.OWN_SCHEMA)));
+        if (!names.isEmpty() && (mayBeRedefined || !names.equals(before))) {
+            relations = TemporaryRelation.allIn(requireNonNull(workspace));
+        }
     }
 
     void begin(boolean onlyReads) {
@@ -152,7 +166,7 @@ final class Lease {
         pending = mark;
         return () -> {
             if (mark.name != null && writing) {
-                unlessLost(link -> runAndList(link, "ROLLBACK TO " + mark.name));
+                unlessLost(link -> runAndList(link, "ROLLBACK TO " + mark.name, true));
             }
         };
     }
@@ -162,14 +176,17 @@ final class Lease {
         if (!writing) {
             return;
         }
+        boolean committed = false;
         try {
             unlessLost(link -> link.run(commit ? "COMMIT" : "ROLLBACK"));
             if (commit) {
                 reportLoss();
+                committed = true;
             }
         } finally {
             writing = false;
-            unlessLost(link -> runAndList(link, ""));
+            boolean undone = !committed;
+            unlessLost(link -> runAndList(link, "", undone));
             hasEarlierSteps = false;
             if (names.isEmpty() && !lost) {
                 release();
@@ -178,7 +195,7 @@ final class Lease {
     }
 
     void dropTemporaryTables() {
-        unlessLost(link -> write(link, "", () -> link.run("DISCARD TEMP")));
+        unlessLost(link -> write(link, "", true, () -> link.run("DISCARD TEMP")));
         if (lost && !writing) {
             release();
         }

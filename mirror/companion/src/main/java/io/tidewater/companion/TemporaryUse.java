@@ -142,9 +142,12 @@ public record TemporaryUse(SqlText text, Set<String> names) {
                                 "lock"));
     }
 
-    /** The place before a name, its schema and any ONLY. */
+    /** The place before a name, its schema and database, and any ONLY. */
     private int before(int index) {
-        int before = index - (text.qualifier(index).isPresent() ? 3 : 1);
+        if (text.qualifier(index).isPresent()) {
+            return before(index - 2);
+        }
+        int before = index - 1;
         return text.isKeyword(before, "only") ? before - 1 : before;
     }
 }

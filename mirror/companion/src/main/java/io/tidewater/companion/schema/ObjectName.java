@@ -10,6 +10,9 @@ public record ObjectName(Space kind, String schema, String name) {
     /** Holds the foreign tables, and the functions of template.sql. */
     public static final String OWN_SCHEMA = "\"tidewater companion\"";
 
+    /** The name under which every session is shown its own {@code pg_temp}. */
+    public static final String TEMPORARY_SCHEMA = "pg_temp_1";
+
     public enum Space {
         /** Tables and views too, since each has a type of its name. */
         TYPE,

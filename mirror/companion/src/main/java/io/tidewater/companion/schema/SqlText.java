@@ -2,6 +2,7 @@ package io.tidewater.companion.schema;
 
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 
+import com.google.common.base.Strings;
 import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Token;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** A statement or a function's body, as mere tokens. No parser here knows all that PostgreSQL accepts. */
@@ -19,8 +21,13 @@ public record SqlText(String sql, List<Token> tokens) {
     private static final Set<String> SESSION_KEYWORDS = Set.of(
             "current_timestamp", "localtimestamp", "current_date", "current_time", "localtime", "current_catalog");
 
+    /** It has {@code pg_temp} in place of the catalog's name for that schema. */
     public static SqlText of(String sql) {
-        return new SqlText(sql, Lexer.tokenize(sql));
+        var given = new SqlText(sql, Lexer.tokenize(sql));
+        return given.overwriting(
+                index -> given.at(index).text().equals(ObjectName.TEMPORARY_SCHEMA)
+                        && given.at(index + 1).isSymbol("."),
+                "pg_temp.");
     }
 
     /** Beyond either end it is a token that matches nothing. */
@@ -51,15 +58,22 @@ public record SqlText(String sql, List<Token> tokens) {
 
     /** With spaces in place of a database's name before a schema's, since the companion's has another. */
     public SqlText withoutDatabase(String name) {
-        var text = new StringBuilder(sql);
-        words().filter(index -> at(index).text().equals(name)
+        return overwriting(
+                index -> at(index).text().equals(name)
                         && !at(index - 1).isSymbol(".")
                         && at(index + 1).isSymbol(".")
-                        && at(index + 3).isSymbol("."))
-                .forEach(index -> text.replace(
-                        at(index).start(),
-                        at(index + 1).end(),
-                        " ".repeat(at(index + 1).end() - at(index).start())));
+                        && at(index + 3).isSymbol("."),
+                "");
+    }
+
+    /** With a shorter text in place of each such word and its dot. Spaces keep all else where errors point to it. */
+    private SqlText overwriting(IntPredicate qualifiers, String replacement) {
+        var text = new StringBuilder(sql);
+        words().filter(qualifiers).forEach(index -> {
+            int start = at(index).start();
+            int end = at(index + 1).end();
+            text.replace(start, end, Strings.padStart(replacement, end - start, ' '));
+        });
         return sql.contentEquals(text) ? this : of(text.toString());
     }
 

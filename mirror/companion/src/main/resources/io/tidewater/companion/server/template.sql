@@ -151,6 +151,29 @@ SET
   SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'
 $$;
 
+CREATE FUNCTION temporary_relations () RETURNS TABLE (relation oid, name name, kind "char") LANGUAGE sql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+  SELECT oid, relname, relkind FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind IN ('r', 'p', 'v') ORDER BY oid
+$$;
+
+CREATE FUNCTION temporary_columns () RETURNS TABLE (relation oid, number int2, name name, type oid, modifier int, not_null boolean, has_default boolean) LANGUAGE sql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+  SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull, atthasdef
+  FROM "tidewater companion".temporary_relations() JOIN pg_attribute ON attrelid = relation WHERE attnum > 0 AND NOT attisdropped
+$$;
+
+CREATE FUNCTION temporary_keys () RETURNS TABLE (relation oid, id oid, index_id oid, name name, number int2) LANGUAGE sql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+  SELECT conrelid, oid, conindid, conname, number FROM pg_constraint, unnest(conkey) WITH ORDINALITY columns(number, place)
+  WHERE connamespace = pg_my_temp_schema() AND contype = 'p' ORDER BY place
+$$;
+
 CREATE FUNCTION copied_columns (name name) RETURNS SETOF name LANGUAGE sql SECURITY DEFINER
 SET
   search_path = pg_catalog,

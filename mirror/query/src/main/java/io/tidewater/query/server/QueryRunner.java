@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
+import io.tidewater.companion.CompanionSession;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
@@ -49,7 +50,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,7 @@ final class QueryRunner implements AutoCloseable {
     private final Client client;
     private final SessionReads reads;
     private final SessionViews views;
-    private final Predicate<String> isTemporary;
+    private final CompanionSession companion;
     private final SessionConventions conventions;
     private final DescriptionGate description;
     private final SessionRights rights;
@@ -90,8 +90,8 @@ final class QueryRunner implements AutoCloseable {
     private long transactions;
     private @Nullable Context context;
 
-    QueryRunner(Shared shared, Client client, SessionReads reads, SessionViews views, Predicate<String> isTemporary) {
-        this.isTemporary = isTemporary;
+    QueryRunner(Shared shared, Client client, SessionReads reads, SessionViews views, CompanionSession companion) {
+        this.companion = companion;
         this.views = views;
         this.shared = shared;
         this.client = client;
@@ -304,6 +304,7 @@ final class QueryRunner implements AutoCloseable {
                     authorize(plan),
                     plan.namespace(),
                     () -> conventions.meaning().path(),
+                    companion.temporaryRelations(),
                     snapshot,
                     reads);
             long workNanos = environment.nanoTime();
@@ -465,7 +466,7 @@ final class QueryRunner implements AutoCloseable {
         Rights held = conventions.meaning().rights();
         plan.require(held);
         for (String name : plan.translation().hideable()) {
-            if (isTemporary.test(name)) {
+            if (companion.isTemporary(name)) {
                 throw PgException.unsupported("reading the temporary table " + name + " in this function");
             }
         }

@@ -66,7 +66,7 @@ final class QuerySession implements Session {
                 shared.context().get(Settings.TABLES_RETENTION));
         views = new SessionViews(shared.users(), reads);
         companion = new CompanionSession(shared.companion());
-        runner = new QueryRunner(shared, client, reads, views, companion::isTemporary);
+        runner = new QueryRunner(shared, client, reads, views, companion);
         companionStatements = new CompanionStatements(shared, client, reads, runner, cursors, companion);
         routing = new CompanionRouting(
                 shared.companion().isOn(),

@@ -1,6 +1,7 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.Environment;
+import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Relation;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one statement sees besides mirrored rows: the system tables, and the functions that its session computes. */
@@ -38,6 +40,7 @@ final class StatementScope implements RunScope {
     private final Rights rights;
     private final RelationNamespace namespace;
     private final Supplier<SearchPath> searchPath;
+    private final List<TemporaryRelation> temporaries;
     private final SessionReads reads;
     private final Map<Relation.Table, SystemRows> tables = new HashMap<>();
     private final SettingChanges changes;
@@ -50,6 +53,7 @@ final class StatementScope implements RunScope {
             Rights rights,
             RelationNamespace namespace,
             Supplier<SearchPath> searchPath,
+            List<TemporaryRelation> temporaries,
             @Nullable Snapshot snapshot,
             SessionReads reads) {
         this.shared = shared;
@@ -57,6 +61,7 @@ final class StatementScope implements RunScope {
         this.rights = rights;
         this.namespace = namespace;
         this.searchPath = searchPath;
+        this.temporaries = temporaries;
         this.snapshot = snapshot;
         this.reads = reads;
         changes = new SettingChanges(client.settings());
@@ -106,7 +111,7 @@ final class StatementScope implements RunScope {
     }
 
     private CatalogRows catalog() {
-        return namespace.catalogRows(rights, searchPath(), DumpWarnings.isDump(client));
+        return namespace.catalogRows(rights, searchPath(), DumpWarnings.isDump(client), temporaries);
     }
 
     private PolicyRows policies() {
@@ -191,10 +196,11 @@ final class StatementScope implements RunScope {
             case "current_schema" ->
                 existing(searchPath().schemas()).stream().findFirst().orElse(null);
             case "current_schemas" ->
-                SystemRows.arrayText(existing(
+                SystemRows.arrayText(
                         isTrue(arguments.getFirst())
-                                ? searchPath().withImplicit()
-                                : searchPath().schemas()));
+                                ? allSearched()
+                                : existing(searchPath().schemas()));
+            case "pg_my_temp_schema" -> temporaries.isEmpty() ? 0L : CatalogRows.schemaOid(TemporaryRelation.SCHEMA);
             case "current_setting" -> setting(arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)));
             case "set_config" ->
                 changes.add(
@@ -251,6 +257,12 @@ final class StatementScope implements RunScope {
 
     private SearchPath searchPath() {
         return searchPath.get();
+    }
+
+    private List<String> allSearched() {
+        Stream<String> temporary = temporaries.isEmpty() ? Stream.empty() : Stream.of(TemporaryRelation.SCHEMA);
+        return Stream.concat(temporary, existing(searchPath().withImplicit()).stream())
+                .toList();
     }
 
     private List<String> existing(List<String> schemas) {

@@ -1,5 +1,7 @@
 package io.tidewater.query.system;
 
+import com.google.common.collect.Maps;
+import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.collation.CollationAttributes;
@@ -123,9 +125,25 @@ record CatalogColumn(
 
     /** Those of a feed or an index, which have no constraints. */
     static NavigableMap<Integer, CatalogColumn> of(List<Column> columns) {
-        return numbered(columns.stream()
-                .map(column -> of(column))
-                .map(it -> new CatalogColumn(it.name, it.type, it.modifier, false, it.collation, null, Map.of())));
+        return ofIndex(columns.stream().map(column -> of(column)));
+    }
+
+    static NavigableMap<Integer, CatalogColumn> ofIndex(Stream<CatalogColumn> columns) {
+        return numbered(columns.map(
+                it -> new CatalogColumn(it.name, it.type, it.modifier, false, it.collation, null, Map.of())));
+    }
+
+    static NavigableMap<Integer, CatalogColumn> of(TemporaryRelation relation) {
+        return new TreeMap<>(Maps.transformValues(
+                relation.columns(),
+                column -> new CatalogColumn(
+                        column.declared().name(),
+                        column.declared().type(),
+                        column.declared().modifier(),
+                        column.notNull(),
+                        TypeRows.collation(column.declared().type()),
+                        null,
+                        Map.of("atthasdef", String.valueOf(column.hasDefault())))));
     }
 
     static NavigableMap<Integer, CatalogColumn> ofSystem(Relation relation) {

@@ -5,6 +5,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.lexer.Quoting;
@@ -13,7 +14,6 @@ import io.tidewater.query.view.StoredView;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.CatalogFacts;
-import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.Generation;
 import io.tidewater.table.schema.MaterializedViews;
@@ -23,7 +23,6 @@ import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TablePartition;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -45,6 +44,8 @@ public final class CatalogRows {
     private static final Map<String, Long> WELL_KNOWN_SCHEMAS = Map.of("pg_catalog", 11L, "public", 2200L);
     private static final long FIRST_USER_OID = 16_384;
     private static final long FIRST_GENERATION_OID = 1L << 31;
+    private static final long FIRST_TEMPORARY_OID = 0x5800_0000L;
+    private static final long TEMPORARY_OIDS = 1L << 27;
     private static final long HEAP = 2;
     private static final long BTREE = 403;
 
@@ -93,6 +94,7 @@ public final class CatalogRows {
     private final List<SourceView> views;
     private final List<StoredView> ownViews;
     private final List<OwnSchema> ownSchemas;
+    private final List<TemporaryRelation> temporaries;
     private final Supplier<KeyNames> keyNames;
 
     private final boolean forDump;
@@ -105,7 +107,13 @@ public final class CatalogRows {
     private final Supplier<PartitionRows> partitions = Suppliers.memoize(this::listPartitions);
     private final Map<String, SystemRows> filled = new ConcurrentHashMap<>();
 
-    CatalogRows(RelationNamespace namespace, Rights rights, SearchPath path, boolean forDump) {
+    CatalogRows(
+            RelationNamespace namespace,
+            Rights rights,
+            SearchPath path,
+            boolean forDump,
+            List<TemporaryRelation> temporaries) {
+        this.temporaries = temporaries;
         this.forDump = forDump;
         this.rights = rights;
         this.namespace = namespace;
@@ -184,6 +192,9 @@ public final class CatalogRows {
      * @param schema empty to use the search path
      */
     public Optional<Long> relationId(String schema, String name) {
+        if (schema.equals("pg_temp")) {
+            return relationId(TemporaryRelation.SCHEMA, name);
+        }
         return entries.get().stream()
                 .filter(entry -> entry.name().equals(name)
                         && (schema.isEmpty() ? isVisible(entry) : entry.schema().equals(schema)))
@@ -254,13 +265,13 @@ public final class CatalogRows {
                         .forEach(sequence -> out.add().with(sequence.catalog().values()));
             case "pg_range" -> types.get().addRanges(out);
             case "pg_enum" -> types.get().addLabels(out);
-            case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
+            case "pg_index" -> primaryKeys().forEach(key -> key.addIndex(out));
             case "pg_constraint" -> addConstraints(out);
             case "tidewater_foreign_key_columns" -> foreignKeys.get().addColumns(out);
             case "pg_description" -> addComments(out);
             case "tidewater_view_queries" -> addViewQueries(out);
             case "tidewater_view_ids" -> addViewIds(out);
-            case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
+            case "tidewater_key_columns" -> primaryKeys().forEach(key -> key.addColumns(out));
             case "tidewater_visible" ->
                 entries.get().stream()
                         .filter(this::isVisible)
@@ -325,7 +336,7 @@ public final class CatalogRows {
                 .with("name", view.name().name()));
     }
 
-    /** Tools expect every view to have a definition, so a feed has a comment, and so has a materialized view. */
+    /** Tools expect every view to have a definition, so those whose query is not at hand have a comment. */
     private void addViewQueries(SystemRows out) {
         ownViews.forEach(view -> out.add()
                 .with("oid", Part.TABLE.oid(view.id()))
@@ -334,6 +345,10 @@ public final class CatalogRows {
                 .with("oid", Part.TABLE.oid(view.id()))
                 .with("query", namespace.views().query(view).orElse(null)));
         feeds.forEach(table -> out.add().with("oid", Part.FEED.oid(table)).with("query", "/* a change feed */"));
+        temporaries.stream()
+                .filter(relation -> relation.kind() == 'v')
+                .forEach(view ->
+                        out.add().with("oid", temporaryOid(view.oid())).with("query", "/* a temporary view */"));
         tables.stream()
                 .filter(table -> MaterializedViews.isOne(table.attributes()))
                 .forEach(table ->
@@ -481,6 +496,7 @@ public final class CatalogRows {
         views.forEach(view -> schemas.add(view.heading().namespace()));
         ownSchemas.forEach(schema -> schemas.add(schema.name()));
         ownViews.forEach(view -> schemas.add(view.name().schema()));
+        temporaries.forEach(_ -> schemas.add(TemporaryRelation.SCHEMA));
         schemas.addAll(types.get().schemas());
         schemas.addAll(collations.get().schemas());
         schemas.addAll(functions.get().schemas());
@@ -492,7 +508,7 @@ public final class CatalogRows {
     }
 
     /** Schemas have no ids of their own, and clients expect an oid to stay the same from one query to the next. */
-    static long schemaOid(String name) {
+    public static long schemaOid(String name) {
         return WELL_KNOWN_SCHEMAS.getOrDefault(
                 name,
                 FIRST_USER_OID
@@ -536,8 +552,59 @@ public final class CatalogRows {
                 .with("description", text);
     }
 
-    private List<TableSchema> keyed() {
-        return tables.stream().filter(table -> !table.hasRowId()).toList();
+    private Stream<PrimaryKeyRows> primaryKeys() {
+        return Stream.concat(
+                tables.stream()
+                        .filter(table -> !table.hasRowId())
+                        .map(table -> new PrimaryKeyRows(
+                                new QualifiedName(table.namespace(), table.name()),
+                                keyNames.get().of(table),
+                                Part.TABLE.oid(table),
+                                Part.INDEX.oid(table),
+                                Part.CONSTRAINT.oid(table),
+                                table.keyColumnIds(),
+                                table.keyColumns().stream()
+                                        .map(CatalogColumn::of)
+                                        .toList())),
+                temporaries.stream().flatMap(table -> keyOf(table).stream()));
+    }
+
+    private static Optional<PrimaryKeyRows> keyOf(TemporaryRelation table) {
+        return table.key()
+                .map(key -> new PrimaryKeyRows(
+                        new QualifiedName(TemporaryRelation.SCHEMA, table.name()),
+                        key.name(),
+                        temporaryOid(table.oid()),
+                        temporaryOid(key.indexOid()),
+                        temporaryOid(key.oid()),
+                        key.columns(),
+                        key.columns().stream().map(CatalogColumn.of(table)::get).toList()));
+    }
+
+    private static long temporaryOid(long inCompanion) {
+        return FIRST_TEMPORARY_OID + inCompanion % TEMPORARY_OIDS;
+    }
+
+    private static Stream<Entry> entriesOf(TemporaryRelation relation) {
+        var entry = new Entry(
+                temporaryOid(relation.oid()),
+                TemporaryRelation.SCHEMA,
+                relation.name(),
+                relation.kind() == 'v' ? 'v' : 'r',
+                relation.key().isPresent(),
+                () -> CatalogColumn.of(relation),
+                Map.of("relpersistence", "t", "relkind", String.valueOf(relation.kind())));
+        return Stream.concat(
+                Stream.of(entry),
+                keyOf(relation).stream()
+                        .map(key -> new Entry(
+                                key.indexOid(),
+                                TemporaryRelation.SCHEMA,
+                                key.name(),
+                                'i',
+                                false,
+                                () -> CatalogColumn.ofIndex(key.columns().stream()),
+                                Map.of("relpersistence", "t"))));
     }
 
     private List<Entry> listEntries() {
@@ -586,6 +653,7 @@ public final class CatalogRows {
                     () -> CatalogColumn.ofView(namespace.own().columns(view))));
         }
         partitions.get().partitions().forEach(partition -> entries.add(entryOf(partition)));
+        temporaries.stream().flatMap(CatalogRows::entriesOf).forEach(entries::add);
         for (TableSchema table : feeds) {
             var feed = new Mirrored(table, true);
             if (namespace.contains(feed)) {
@@ -605,6 +673,11 @@ public final class CatalogRows {
     }
 
     private boolean isVisible(Entry entry) {
+        if (entry.schema().equals(TemporaryRelation.SCHEMA)) {
+            return true;
+        } else if (temporaries.stream().anyMatch(other -> other.name().equals(entry.name()))) {
+            return false;
+        }
         return (entry.kind() == 'i' || entry.kind() == 'c')
                 ? path.schemas().contains(entry.schema())
                 : namespace
@@ -667,59 +740,9 @@ public final class CatalogRows {
         }
     }
 
-    private static void addIndex(TableSchema table, SystemRows out) {
-        List<Integer> zeros = Collections.nCopies(table.keyColumnIds().size(), 0);
-        out.add()
-                .with("indexrelid", Part.INDEX.oid(table))
-                .with("indrelid", Part.TABLE.oid(table))
-                .with("indnatts", zeros.size())
-                .with("indnkeyatts", zeros.size())
-                .with("indkey", table.keyColumnIds())
-                .with(
-                        "indcollation",
-                        table.keyColumns().stream()
-                                .map(column -> CatalogColumn.of(column).collation())
-                                .toList())
-                .with("indoption", zeros);
-    }
-
     private void addConstraints(SystemRows out) {
-        keyed().forEach(keyed -> addConstraint(keyed, out));
+        primaryKeys().forEach(key -> key.addConstraint(out));
         foreignKeys.get().addConstraints(forDump, out);
-    }
-
-    private void addConstraint(TableSchema table, SystemRows out) {
-        out.add()
-                .with("oid", Part.CONSTRAINT.oid(table))
-                .with("conname", keyNames.get().of(table))
-                .with("connamespace", schemaOid(table.namespace()))
-                .with("conrelid", Part.TABLE.oid(table))
-                .with("conindid", Part.INDEX.oid(table))
-                .with("conkey", table.keyColumnIds());
-    }
-
-    private void addKeyColumns(TableSchema table, SystemRows out) {
-        String columns = ForeignKeyRows.list(names(table, table.keyColumnIds()));
-        String index = "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
-                .formatted(
-                        Quoting.identifierIfNeeded(keyNames.get().of(table)),
-                        Quoting.identifierIfNeeded(table.namespace()),
-                        Quoting.identifierIfNeeded(table.name()),
-                        columns);
-        int ordinal = 0;
-        for (Column column : table.keyColumns()) {
-            out.add()
-                    .with("schema_name", table.namespace())
-                    .with("table_name", table.name())
-                    .with("key_name", keyNames.get().of(table))
-                    .with("index_oid", Part.INDEX.oid(table))
-                    .with("constraint_oid", Part.CONSTRAINT.oid(table))
-                    .with("ordinal", ++ordinal)
-                    .with("column_name", column.name())
-                    .with("quoted_column", Quoting.identifierIfNeeded(column.name()))
-                    .with("constraint_definition", "PRIMARY KEY " + columns)
-                    .with("index_definition", index);
-        }
     }
 
     static boolean hasColumns(TableSchema table, List<Integer> ids) {

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.CatalogFunction;
@@ -80,9 +81,10 @@ public final class RelationNamespace {
     private final LoadingCache<Viewer, CatalogRows> catalogRows = CacheBuilder.newBuilder()
             .maximumSize(CATALOGS_KEPT)
             .softValues()
-            .build(CacheLoader.from(viewer -> new CatalogRows(this, viewer.rights(), viewer.path(), viewer.dumps())));
+            .build(CacheLoader.from(viewer ->
+                    new CatalogRows(this, viewer.rights(), viewer.path(), viewer.dumps(), viewer.temporaries())));
 
-    private record Viewer(Rights rights, SearchPath path, boolean dumps) {}
+    private record Viewer(Rights rights, SearchPath path, boolean dumps, List<TemporaryRelation> temporaries) {}
 
     /** The namespace as one session sees it. */
     private record View(
@@ -426,7 +428,12 @@ public final class RelationNamespace {
 
     /** @param dumps whether to leave out what no dump could restore, such as a table's partitioning without its partitions */
     public CatalogRows catalogRows(Rights rights, SearchPath path, boolean dumps) {
-        return catalogRows.getUnchecked(new Viewer(rights, path, dumps));
+        return catalogRows(rights, path, dumps, List.of());
+    }
+
+    /** The same for a session that may have temporary tables. */
+    public CatalogRows catalogRows(Rights rights, SearchPath path, boolean dumps, List<TemporaryRelation> temporaries) {
+        return catalogRows.getUnchecked(new Viewer(rights, path, dumps, temporaries));
     }
 
     List<SourceFunction> functions() {

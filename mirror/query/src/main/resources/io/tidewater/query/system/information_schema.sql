@@ -12,10 +12,15 @@ SELECT
   n.nspname AS table_schema,
   c.relname AS table_name,
   CASE
+    WHEN c.relpersistence = 't' THEN 'LOCAL TEMPORARY'
     WHEN c.relkind IN ('r', 'p') THEN 'BASE TABLE'
     ELSE 'VIEW'
   END::varchar AS table_type,
-  'NO'::varchar AS is_insertable_into,
+  CASE
+    WHEN c.relpersistence = 't'
+    AND c.relkind <> 'v' THEN 'YES'
+    ELSE 'NO'
+  END::varchar AS is_insertable_into,
   'NO'::varchar AS is_typed
 FROM
   pg_catalog.pg_class c

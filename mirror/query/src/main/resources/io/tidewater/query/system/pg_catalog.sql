@@ -402,7 +402,7 @@ FROM
 
 CREATE FUNCTION pg_available_extensions () RETURNS SETOF tidewater_available_extensions LANGUAGE internal;
 
-CREATE FUNCTION pg_my_temp_schema() RETURNS oid RETURN 0;
+CREATE FUNCTION pg_my_temp_schema() RETURNS oid LANGUAGE internal;
 
 CREATE FUNCTION pg_is_other_temp_schema(oid) RETURNS bool RETURN $1 <> $1;
 

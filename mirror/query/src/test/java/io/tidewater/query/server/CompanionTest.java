@@ -116,6 +116,23 @@ class CompanionTest {
     }
 
     @Test
+    void theCatalogNamesATemporaryTableSoThatOnlyItsSessionFindsIt() throws Exception {
+        String listed =
+                "SELECT format('%I.%I.%I', table_catalog, table_schema, table_name) FROM information_schema.tables WHERE table_name = 'mine'";
+        try (Connection connection = server.connect();
+                Connection other = server.connect();
+                Closeable _ = discarding(connection)) {
+            assertThat(rows(other, listed)).isEmpty();
+            rows(connection, "CREATE TEMP TABLE mine AS SELECT 1");
+            String name = rows(connection, listed).getFirst();
+            assertThat(rows(connection, "INSERT INTO %s TABLE %<s RETURNING *".formatted(name)))
+                    .containsExactly("1");
+            assertThat(rows(other, listed)).isEmpty();
+            assertThat(failure(other, "TABLE " + name)).isEqualTo("42P01");
+        }
+    }
+
+    @Test
     void aLimitEndsTheScans() throws SQLException {
         try (Connection connection = server.connect()) {
             assertThat(
