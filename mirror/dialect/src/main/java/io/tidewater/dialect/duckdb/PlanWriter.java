@@ -64,8 +64,7 @@ public final class PlanWriter {
      * @param attempt see {@link Prefixes}
      */
     public static Written write(Plan.Select plan, int attempt) {
-        Plan.Select statement = RangeJoins.apply(
-                Detours.apply(AggregateLowering.apply(NarrowProducts.apply(GuardedCasts.apply(plan)))));
+        Plan.Select statement = RangeJoins.apply(Detours.apply(AggregateLowering.apply(NarrowProducts.apply(plan))));
         var first = new PlanWriter(statement, attempt, Set.of());
         Written written = first.whole();
         Set<Plan.Select> repeated = first.subqueries.in(written.sql);

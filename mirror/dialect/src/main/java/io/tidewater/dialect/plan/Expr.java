@@ -85,6 +85,10 @@ public sealed interface Expr
         return new Constant(value, SqlType.TEXT);
     }
 
+    static Expr bool(boolean value) {
+        return new Constant(value, SqlType.BOOL);
+    }
+
     static Expr integer(long value) {
         return new Constant(value, SqlType.INT4);
     }

@@ -8,7 +8,8 @@ import java.util.function.UnaryOperator;
 /** The passes that every plan goes through, whichever route then answers it. Each is a {@link PlanMapper}. */
 public final class Rewrites {
     /** In order. A pass keeps the query's slots, and its answer. */
-    private static final List<UnaryOperator<Plan.Select>> PASSES = List.of(OuterJoinReduction::apply, Barriers::apply);
+    private static final List<UnaryOperator<Plan.Select>> PASSES =
+            List.of(OuterJoinReduction::apply, Barriers::apply, GuardedCasts::apply);
 
     private Rewrites() {}
 

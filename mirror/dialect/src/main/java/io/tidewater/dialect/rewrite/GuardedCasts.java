@@ -1,4 +1,4 @@
-package io.tidewater.dialect.duckdb;
+package io.tidewater.dialect.rewrite;
 
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
@@ -8,11 +8,13 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.PlanMapper;
 import io.tidewater.dialect.plan.Slot;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * The pass for conditions such as {@code code ~ '^[0-9]+$' AND code::int > 5}. DuckDB tests conjuncts in any order. So a text is
- * read only where the earlier conjuncts about its columns hold, and is null elsewhere. The row is then dropped either way.
+ * The pass for conditions such as {@code code ~ '^[0-9]+$' AND code::int > 5}. DuckDB tests terms in any order, and a join
+ * computes its keys first. So a text is read only where the earlier terms about its columns leave the row's fate open, and is null elsewhere.
  */
 final class GuardedCasts extends PlanMapper {
     /** A guard is written once more for each cast. */
@@ -41,9 +43,34 @@ final class GuardedCasts extends PlanMapper {
     }
 
     private static List<Expr> guarded(List<Expr> conjuncts) {
+        return inTurn(conjuncts, List.of(), UnaryOperator.identity());
+    }
+
+    /** @param leavesOpen gives the test that a term has not decided its junction */
+    private static List<Expr> inTurn(List<Expr> terms, List<Expr> outer, UnaryOperator<Expr> leavesOpen) {
+        if (terms.stream().noneMatch(term -> term.contains(GuardedCasts::isCast))) {
+            return terms;
+        }
+        List<Expr> earlier = new ArrayList<>(outer);
         List<Expr> done = new ArrayList<>();
-        conjuncts.forEach(conjunct -> done.add(guarded(conjunct, done)));
+        for (Expr term : terms) {
+            done.add(filter(term, earlier));
+            earlier.add(leavesOpen.apply(term));
+        }
         return done;
+    }
+
+    /** A test for which null is as good as false. */
+    private static Expr filter(Expr test, List<Expr> earlier) {
+        if (!test.isCallOf(Core.AND) && !test.isCallOf(Core.OR)) {
+            return guarded(test, earlier);
+        }
+        Iterator<Expr> terms = inTurn(
+                        test.children(),
+                        earlier,
+                        term -> test.isCallOf(Core.AND) ? term : Core.when(term, Expr.bool(false), Expr.bool(true)))
+                .iterator();
+        return test.map(_ -> terms.next());
     }
 
     private static Expr guarded(Expr value, List<Expr> earlier) {
