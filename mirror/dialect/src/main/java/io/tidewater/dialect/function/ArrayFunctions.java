@@ -9,6 +9,8 @@ import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.PrimitiveBody.Same;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlType.Start;
 import io.tidewater.dialect.value.ArrayValues;
@@ -23,6 +25,7 @@ import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.codec.WallClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -37,7 +40,35 @@ public final class ArrayFunctions {
             .computedBy(a -> ArrayValues.element(a.list(0), a.whole(1)))
             .with(Trait.LATE);
 
+    /** An array whose type does not tell where it starts, with the test that it starts at 0. Only printing uses that. */
+    private static final Operation WITH_START =
+            Operation.sql("with_start", "$0").computedBy(new Same()).with(Trait.LATE);
+
     private ArrayFunctions() {}
+
+    /** The result of a COALESCE of arrays, which remembers where the chosen one starts. */
+    static Expr firstOf(List<Expr> values, Expr chosen) {
+        if (chosen.type().start() != Start.EITHER
+                || values.stream()
+                        .anyMatch(value -> !value.isRepeatable() || value.type().start() == Start.EITHER)) {
+            return chosen;
+        }
+        Expr fromZero = Expr.bool(false);
+        for (Expr value : values.reversed()) {
+            if (!value.type().is(Kind.UNKNOWN)) {
+                fromZero = Core.when(
+                        Core.isNull(value), fromZero, Expr.bool(value.type().start() != Start.ONE));
+            } else if (!value.isNull()) {
+                return chosen;
+            }
+        }
+        return Call.of(WITH_START, chosen.type(), chosen, fromZero);
+    }
+
+    /** The test that an array starts at 0, if its type does not tell and it remembers. */
+    static Optional<Expr> startsAtZero(Expr array) {
+        return array.isCallOf(WITH_START) ? Optional.of(array.children().getLast()) : Optional.empty();
+    }
 
     /** The element at a position that counts from 1, even in a vector. */
     static Expr element(Expr array, Expr position) {
@@ -51,10 +82,14 @@ public final class ArrayFunctions {
 
     /** The same for a cast, which leaves a vector as it is unless it converts the elements. */
     static Expr castFrom(Expr source, Expr array) {
-        return hasDimension(source.type())
-                        && source.type().element().equals(array.type().element())
-                ? startingAt(Start.VECTOR, array)
-                : startingAs(source, array);
+        if (hasDimension(source.type())
+                && source.type().element().equals(array.type().element())) {
+            return startingAt(Start.VECTOR, array);
+        }
+        Expr cast = startingAs(source, array);
+        return startsAtZero(source)
+                .<Expr>map(test -> Call.of(WITH_START, cast.type(), cast, test))
+                .orElse(cast);
     }
 
     /** Unlike an array, an empty vector has a dimension. */
@@ -77,7 +112,7 @@ public final class ArrayFunctions {
                 functions.inline("\"#not_empty\"(cardinality($1))", List.of(array)), array, Expr.nothing(array.type()));
     }
 
-    private static Expr startingAt(Start start, Expr array) {
+    static Expr startingAt(Start start, Expr array) {
         return Core.relabel(array, array.type().startingAt(start));
     }
 

@@ -45,13 +45,14 @@ public final class Choices {
     }
 
     public static Expr coalesce(Functions functions, List<Expr> values) {
-        return choose(
+        Expr chosen = choose(
                 functions,
                 Coercion.common(functions, "COALESCE", values),
                 values,
                 values,
                 Choices::firstPresent,
                 each -> Core.ifPresent(Decimals.value(each), Decimals.scale(each)));
+        return ArrayFunctions.firstOf(values, chosen);
     }
 
     /** The engine computes a call that occurs twice ahead of COALESCE, where it could fail for nothing, but not ahead of CASE. */

@@ -201,6 +201,13 @@ public final class TextForms {
             case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC, REGPROCEDURE, REGROLE ->
                 functions.call("#print_" + type, value);
             case ARRAY -> {
+                Optional<Expr> fromZero = ArrayFunctions.startsAtZero(value);
+                if (fromZero.isPresent()) {
+                    yield Core.when(
+                            fromZero.get(),
+                            print(functions, ArrayFunctions.startingAt(SqlType.Start.ZERO, value)),
+                            print(functions, ArrayFunctions.startingAt(SqlType.Start.ONE, value)));
+                }
                 Expr texts = Core.relabel(
                         Expr.Each.of(
                                 ArrayFunctions.withKnownStart(functions, value), element -> print(functions, element)),

@@ -105,6 +105,8 @@ public final class CatalogRows {
     private final Supplier<CollationRows> collations;
     private final Supplier<FunctionRows> functions;
     private final Supplier<PartitionRows> partitions = Suppliers.memoize(this::listPartitions);
+    private final Supplier<Set<Long>> parents =
+            Suppliers.memoize(() -> partitions.get().parents());
     private final Map<String, SystemRows> filled = new ConcurrentHashMap<>();
 
     CatalogRows(
@@ -686,7 +688,7 @@ public final class CatalogRows {
                         .isPresent();
     }
 
-    private static SystemRows addClass(Entry entry, SystemRows out) {
+    private SystemRows addClass(Entry entry, SystemRows out) {
         return out.add()
                 .with("oid", entry.oid())
                 .with("relname", entry.name())
@@ -697,7 +699,12 @@ public final class CatalogRows {
                         "reltype",
                         entry.kind() == 'c' ? Long.valueOf(entry.oid()) : entry.kind() == 'i' ? Long.valueOf(0) : null)
                 .with("relhasindex", unlessUnknown(entry, entry.indexed()))
-                .with("relhasrules", unlessUnknown(entry, entry.kind() == 'v'))
+                // ODBC fails on a null in these two, so they tell of the mirror's own rules and partitions.
+                .with(
+                        "relhasrules",
+                        entry.kind() == 'v'
+                                || (!forDump && "m".equals(entry.facts().get("relkind"))))
+                .with("relhassubclass", parents.get().contains(entry.oid()))
                 .with("relreplident", entry.kind() == 'r' ? null : 'n')
                 .with("relnatts", (Supplier<Integer>) entry::lastNumber);
     }

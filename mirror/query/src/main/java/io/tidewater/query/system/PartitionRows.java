@@ -6,6 +6,8 @@ import io.tidewater.base.Json;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes how some tables are partitioned. */
@@ -21,6 +23,10 @@ record PartitionRows(List<MirroredPartition> partitions) {
                 .with("inhparent", ancestors(partition).get(1))
                 .with("inhseqno", 1)
                 .with("inhdetachpending", false));
+    }
+
+    Set<Long> parents() {
+        return partitions.stream().map(partition -> ancestors(partition).get(1)).collect(Collectors.toSet());
     }
 
     void addPartitionedTables(SystemRows out) {

@@ -55,6 +55,7 @@ CREATE TABLE pg_catalog.pg_index (
   indisprimary bool DEFAULT true,
   indisexclusion bool DEFAULT false,
   indimmediate bool DEFAULT true,
+  indisclustered bool DEFAULT false,
   indisvalid bool DEFAULT true,
   indisready bool DEFAULT true,
   indislive bool DEFAULT true
@@ -641,6 +642,19 @@ END;
 CREATE FUNCTION has_column_privilege(text, text, text) RETURNS bool RETURN CASE
   WHEN $1 IS NOT NULL THEN coalesce(has_column_privilege("#listed" ($1), $2, $3), false)
 END;
+
+-- The catalog lists only the functions that the user may call.
+CREATE FUNCTION has_function_privilege(regprocedure, text) RETURNS bool RETURN CASE
+  WHEN $1::oid IN (
+    SELECT
+      oid
+    FROM
+      pg_catalog.pg_proc
+  ) THEN upper($2 COLLATE "C") = 'EXECUTE'
+END;
+
+CREATE FUNCTION has_function_privilege(text, regprocedure, text) RETURNS bool RETURN "#own_user" ($1)
+AND has_function_privilege($2, $3);
 
 CREATE FUNCTION row_security_active(regclass) RETURNS bool RETURN $1::oid IN (
   SELECT

@@ -140,7 +140,7 @@ class SourceDescriptionIT {
     @Test
     void whatTheMirrorDoesNotKnowIsNull() {
         assertThat(psql(live(), """
-                SELECT num_nonnulls(seq_scan, n_dead_tup, relallvisible, relpages, relhastriggers, relhassubclass, reltype)
+                SELECT num_nonnulls(seq_scan, n_dead_tup, relallvisible, relpages, relhastriggers, reltype)
                 FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE c.relname = 'facts'""").succeeded().out()).isEqualTo("0\n");
     }
 

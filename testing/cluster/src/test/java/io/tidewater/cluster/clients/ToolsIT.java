@@ -148,11 +148,28 @@ class ToolsIT {
         }
     }
 
+    /** PostgreSQL itself fails here if it hashes the join. */
+    @ParameterizedTest
+    @EnumSource
+    void anEarlierTestGuardsACastInTheKeyOfAnOuterJoin(QueryExecutor executor) throws SQLException {
+        String join = "SELECT count(p.id), count(*) FROM customers c LEFT JOIN parcels p ON ";
+        try (Connection source = postgres.connect("shop");
+                Connection mirror = executor.chosenIn(cluster.mirror("live"))) {
+            assertThat(rows(mirror, join + "note ~ '^[0-9]+$' AND note::int = p.id"))
+                    .isEqualTo(rows(source, join + "CASE WHEN note ~ '^[0-9]+$' THEN note::int END = p.id"));
+        }
+    }
+
     @Test
     void adbc() {
         assertSameOutput(
                 TOOLS.resolve("adbc/bin/python").toString(),
                 SCRIPTS.resolve("adbc_client.py").toString());
+    }
+
+    @Test
+    void odbc() {
+        assertSameOutput("/usr/bin/python3", SCRIPTS.resolve("odbc_client.py").toString());
     }
 
     @Test

@@ -70,3 +70,9 @@ SELECT relname, count(*) FROM labels l(x, y) JOIN pg_class c ON c.oid = l.tableo
 SELECT count(*) FROM events_mid GROUP BY tableoid ORDER BY 1
 SELECT count(*) FROM customers WHERE tableoid = 'customers'::regclass
 SELECT schemaname, sequencename, data_type::text, start_value, min_value, max_value, increment_by, cycle, cache_size FROM pg_sequences WHERE schemaname = 'public'
+SELECT count(*) FROM parcels p WHERE NOT EXISTS (SELECT FROM customers c WHERE c.note ~ '^\d+$' AND c.note::int = p.id)
+SELECT count(*) FROM customers WHERE note !~ '^\d+$' OR note::int > 20
+SELECT count(*) FROM customers WHERE id = 1 OR (note ~ '^\d+$' AND note::int > 5)
+SELECT relname, relhasrules, relhassubclass FROM pg_class WHERE relname IN ('parcels', 'events', 'events_mid', 'events_low', 'monthly', 'over_monthly') ORDER BY 1
+SELECT proname, COALESCE(proallargtypes::regtype[], proargtypes::regtype[])::text[], has_function_privilege(oid, 'EXECUTE') FROM pg_proc WHERE proname IN ('net', 'band', 'heavy', 'everyone') ORDER BY 1
+SELECT coalesce(CASE WHEN id % 2 = 0 THEN ARRAY[id]::oid[] END, CASE WHEN id < 4 THEN '1 2'::oidvector::oid[] ELSE NULL::oidvector::oid[] END, ''::oidvector::oid[])::text FROM customers WHERE id < 6 ORDER BY id
