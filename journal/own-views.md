@@ -16,6 +16,9 @@ Here the view that is swapped in takes them over. dbt works out from `pg_depend`
 
 The statements were taken from the adapter's macros and replayed. The adapter itself has not been run.
 
+Views whose SQL needs the companion were weighed, and not built. The companion reads only as the user, so the owner's view could lend no grants.
+And without a parse of the query, its inputs are known only as words, so `DROP … CASCADE` could take a view that merely has a column of that name.
+
 ## An independent try
 
 A tester (a model) ran about 100 statements as three kinds of user, on nested, lent, unrestricted and swapped views, with and without the companion. None showed a closed row or column.

@@ -48,4 +48,19 @@ These are left:
 - A type that the mirror does not know hides no like-named domain later on the search path.
 - A cast to a domain needs no `USAGE` on its schema, and `EXPLAIN VERBOSE` shows its checks to any user.
 - `pg_attribute` gives a partition its table's column numbers.
-- A guard does not protect a cast in a correlated `NOT EXISTS`, which fails with `22P02`.
+
+## More real tools
+
+Superset 4.1.2, psqlODBC 17, pgcli 3.5, ibis 12, dbplyr 2.3 and SQLAlchemy each ran one script against a source of version 18 and its mirror, and the outputs were compared.
+
+| found | now |
+|---|---|
+| psqlODBC could list no table's columns or indexes, and crashed. The nulls that stand for unknown facts had broken it, and no test ran it. | `relhasrules`, `relhassubclass` and `indisclustered` tell of the mirror's own objects. `ToolsIT` runs the driver. |
+| Its list of a function's parameters needs `has_function_privilege`. | Answered for the functions that the catalog lists. |
+| pgcli's list of functions shows a `COALESCE` of arrays that start at 0 and at 1. | Such a value carries its start as far as its printing. Giving every array a start at run time would have cost all other queries. |
+| A cast that an earlier test guards failed as the key of a join in Java, and after `OR` in DuckDB. | The pass runs for every route, and follows `OR`. |
+
+ibis and SQLAlchemy ask the catalog about the temporary tables and views that they create. Those are described after each statement that may redefine one.
+Asking the companion only when the catalog is read would be cheaper, but that can happen in the middle of one of its own statements.
+
+dbt's adapter for PostgreSQL, Grafana and pgAdmin could not be installed, so none of them has been run.
