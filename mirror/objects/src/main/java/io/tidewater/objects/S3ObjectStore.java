@@ -24,9 +24,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -137,8 +139,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 return absentKeys
                         .askAgain(key)
                         .map(AbsentKeys.Answer::object)
-                        .orElseGet(
-                                () -> ScopedValue.where(AbsentKeys.WANTED, key).call(() -> fetch(client, key, null)));
+                        .orElseGet(() -> ScopedValue.where(AbsentKeys.WANTED, key)
+                                .call(() -> fetch(client, key, null, byte[]::new)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -147,18 +149,28 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<byte[]> get(String key, long offset, int length) {
+        return get(key, offset, length, byte[]::new);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, long offset, int length, IntFunction<byte[]> arrays) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
+        var sent = new AtomicInteger();
         Optional<byte[]> bytes = call("GET " + key, key, (client, _) -> {
             try {
-                return fetch(client, key, range);
+                return fetch(client, key, range, size -> {
+                    sent.set(size);
+                    return arrays.apply(size);
+                });
             } catch (S3Exception e) {
                 if (e.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
                     throw e;
                 }
+                sent.set(0);
                 return Optional.of(new byte[0]);
             }
         });
-        if (bytes.isPresent() && bytes.get().length != length) {
+        if (bytes.isPresent() && sent.get() != length) {
             throw new StoreException.PastTheEnd(key, offset, length);
         }
         return bytes;
@@ -250,7 +262,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return new CreateResult.Created();
     }
 
-    private Optional<byte[]> fetch(S3Client client, String key, @Nullable String range) {
+    private Optional<byte[]> fetch(S3Client client, String key, @Nullable String range, IntFunction<byte[]> arrays) {
         try (ResponseInputStream<GetObjectResponse> body = client.getObject(request ->
                 request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
             if (AbsentKeys.isAbsent(body.response().sdkHttpResponse())) {
@@ -260,8 +272,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     .sdkHttpResponse()
                     .firstMatchingHeader(HOLDERS)
                     .ifPresent(addresses -> endpoints.noteHolders(key, addresses));
-            byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
-            ByteStreams.readFully(body, bytes);
+            int size = Math.toIntExact(body.response().contentLength());
+            byte[] bytes = arrays.apply(size);
+            ByteStreams.readFully(body, bytes, 0, size);
             return Optional.of(bytes);
         } catch (NoSuchKeyException _) {
             return Optional.empty();

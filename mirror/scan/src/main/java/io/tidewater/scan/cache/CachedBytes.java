@@ -16,11 +16,14 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The bytes of one stored file, which is an object or a slice of one. A miss fetches only what was asked for and is not
@@ -154,15 +157,17 @@ public final class CachedBytes implements FileBytes {
     }
 
     @Override
-    public FileBytes passing(List<ByteRange> ranges) {
+    public FileBytes passing(List<ByteRange> ranges, int readers) {
         return new PassingBytes(
                 storage,
                 this,
+                new AtomicInteger(readers),
                 ranges.stream()
                         .filter(range -> !holds(range.from(), range.length()))
                         .map(range -> new PassingBytes.Fetch(
-                                range, storage.fetchPassing(key(), offset() + range.from(), range.length())))
-                        .toList());
+                                range,
+                                storage.fetchPassing(key(), offset() + range.from(), range.length(), readers > 0)))
+                        .collect(Collectors.toCollection(CopyOnWriteArrayList::new)));
     }
 
     /** One task for each block of the file, which fetches what is missing of it. */

@@ -17,8 +17,16 @@ public interface FileBytes extends ByteSource {
 
     /** The same bytes for one reader. It fetches these ranges now, and keeps them out of every cache. */
     default FileBytes passing(List<ByteRange> ranges) {
+        return passing(ranges, 0);
+    }
+
+    /** The same in borrowed arrays, if there are readers that will each {@link #finish}. */
+    default FileBytes passing(List<ByteRange> ranges, int readers) {
         return this;
     }
+
+    /** One of those readers has done. After the last, the fetched ranges are gone. */
+    default void finish() {}
 
     /** Drops what is cached. The file can still be read. */
     default void release() {}

@@ -5,10 +5,14 @@ import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.vector.Scratch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Some ranges of a file that live only as long as their reader. Any other bytes come through the cache. */
-record PassingBytes(Storage storage, CachedBytes cached, List<Fetch> fetches) implements FileBytes {
-    record Fetch(ByteRange range, CompletableFuture<byte[]> bytes) {}
+record PassingBytes(Storage storage, CachedBytes cached, AtomicInteger readers, List<Fetch> fetches)
+        implements FileBytes {
+    record Fetch(ByteRange range, CompletableFuture<Fetched> bytes) {}
+
+    record Fetched(byte[] array, Scratch lender) {}
 
     @Override
     public byte[] read(int from, int length) {
@@ -20,7 +24,7 @@ record PassingBytes(Storage storage, CachedBytes cached, List<Fetch> fetches) im
         for (Fetch fetch : fetches) {
             if (fetch.range.holds(from, length)) {
                 Waits.until(storage.environment(), fetch.bytes);
-                return ByteSource.of(Waits.outcome(fetch.bytes), -fetch.range.from())
+                return ByteSource.of(Waits.outcome(fetch.bytes).array, -fetch.range.from())
                         .read(from, length, scratch);
             }
         }
@@ -37,6 +41,16 @@ record PassingBytes(Storage storage, CachedBytes cached, List<Fetch> fetches) im
     @Override
     public boolean holds(int from, int length) {
         return isFetched(from, length) || cached.holds(from, length);
+    }
+
+    @Override
+    public void finish() {
+        if (readers.decrementAndGet() == 0) {
+            for (Fetch fetch : fetches) {
+                var _ = fetch.bytes.thenAccept(fetched -> fetched.lender.close());
+            }
+            fetches.clear();
+        }
     }
 
     @Override

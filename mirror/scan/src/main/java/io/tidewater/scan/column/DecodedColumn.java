@@ -1,5 +1,6 @@
 package io.tidewater.scan.column;
 
+import com.google.common.base.Suppliers;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
@@ -28,9 +29,18 @@ public sealed interface DecodedColumn extends Weighed
     static DecodedColumn forOneUse(ColumnVector vector, ValueOrder order) {
         return switch (vector) {
             case LongVector longs when order == ValueOrder.INTEGERS -> new UnpackedColumn(longs);
-            case BytesVector strings when strings.codes() != null -> new UnpackedDictionary(strings);
+            case BytesVector strings when strings.codes() != null -> new UnpackedDictionary(strings, strings::data);
             default -> of(vector, order);
         };
+    }
+
+    /** The same for a vector in borrowed arrays. What {@link #take(int[])} gives shares none of those. */
+    static DecodedColumn ofBorrowed(ColumnVector vector, ValueOrder order) {
+        return vector instanceof BytesVector strings && strings.codes() != null
+                ? new UnpackedDictionary(
+                        strings,
+                        Suppliers.memoize(() -> Arrays.copyOf(strings.data(), strings.offsets()[strings.entryCount()])))
+                : forOneUse(vector, order);
     }
 
     int size();

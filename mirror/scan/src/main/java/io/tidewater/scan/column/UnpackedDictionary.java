@@ -5,10 +5,15 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Byte strings and their codes just as they were decoded, for a column that is read once. */
-record UnpackedDictionary(BytesVector vector) implements DecodedColumn {
+/**
+ * Byte strings and their codes just as they were decoded, for a column that is read once.
+ *
+ * @param lastingData the entries' bytes, for vectors that may outlive it
+ */
+record UnpackedDictionary(BytesVector vector, Supplier<byte[]> lastingData) implements DecodedColumn {
     @Override
     public void retain(ValueSet values, Selection selection) {
         BytesSet set = (BytesSet) values;
@@ -41,20 +46,20 @@ record UnpackedDictionary(BytesVector vector) implements DecodedColumn {
 
     @Override
     public BytesVector take(int[] rows) {
-        return take(rows, rows.length, new int[rows.length]);
+        return take(rows, rows.length, new int[rows.length], lastingData.get());
     }
 
     @Override
     public BytesVector take(int[] rows, int count, VectorBuffer buffer) {
-        return take(rows, count, buffer.codes(count));
+        return take(rows, count, buffer.codes(count), vector.data());
     }
 
-    private BytesVector take(int[] rows, int count, int[] taken) {
+    private BytesVector take(int[] rows, int count, int[] taken, byte[] data) {
         int[] codes = codes();
         for (int i = 0; i < count; i++) {
             taken[i] = codes[rows[i]];
         }
-        return new BytesVector(vector.data(), vector.offsets(), taken, Bits.take(nulls(), rows, count));
+        return new BytesVector(data, vector.offsets(), taken, Bits.take(nulls(), rows, count));
     }
 
     @Override

@@ -79,10 +79,12 @@ final class Search {
             Predicate predicate = filter.get();
             Verdict verdict = predicate.verdict(group);
             if (verdict == Verdict.NONE) {
+                group.finish();
                 continue;
             }
             if (key != null && group.isKnownToLack(key.column(), key.values())) {
                 count(group, 0, 0, 0);
+                group.finish();
                 continue;
             }
             Reading.letOthersRun();

@@ -99,10 +99,12 @@ public final class CachedFile {
             return open.list;
         }
         var index = new ByteRange(description.indexOffset(), description.indexOffset() + description.indexLength());
-        return open(keepsBytes || description.length() <= CachedBytes.BLOCK_BYTES
-                        ? bytes
-                        : bytes.passing(List.of(index)))
-                .list;
+        FileBytes source = keepsBytes || description.length() <= CachedBytes.BLOCK_BYTES
+                ? bytes
+                : bytes.passing(List.of(index), 1);
+        List<CachedGroup> list = open(source).list;
+        source.finish();
+        return list;
     }
 
     /** Few ranges that hold the chunks. */

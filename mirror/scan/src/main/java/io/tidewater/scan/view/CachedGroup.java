@@ -51,6 +51,7 @@ final class CachedGroup {
 
     private final Slot<CachedKeys> keys;
     private final Slot<MaskHistory> masks;
+    private boolean finished;
     private volatile Columns columns = new Columns(new long[0], new ColumnSlots[0]);
 
     /** @param passing whether it is read once, by one thread at a time */
@@ -77,7 +78,7 @@ final class CachedGroup {
     private DecodedColumn decode(Column column) {
         ValueOrder order = ValueOrder.of(column.type());
         if (borrowed != null) {
-            return DecodedColumn.forOneUse(read(column, borrowed, borrowed), order);
+            return DecodedColumn.ofBorrowed(read(column, borrowed, borrowed), order);
         }
         try (var unpacked = new Scratch()) {
             return DecodedColumn.of(read(column, unpacked, Scratch.NONE), order);
@@ -89,6 +90,10 @@ final class CachedGroup {
         if (borrowed != null) {
             release();
             borrowed.close();
+            if (!finished) {
+                finished = true;
+                file.bytes().finish();
+            }
         }
     }
 

@@ -131,6 +131,7 @@ public final class TableView {
         List<Keys> probes = masked ? rewritesOf(groups) : null;
         List<ColumnChunk> chunks = new ArrayList<>();
         List<Function<FileBytes, Group>> makers = new ArrayList<>();
+        int readers = 0;
         for (Group group : groups) {
             if (isReady(group, columns)) {
                 makers.add(_ -> group);
@@ -142,6 +143,7 @@ public final class TableView {
             if (own != null && !own.isEmpty()) {
                 chunks.addAll(layout.chunks(schema.keyColumns()));
             }
+            readers++;
             makers.add(bytes -> new Group(
                     group.part(),
                     new CachedGroup(file.apart(bytes, cache.environment()), layout, true),
@@ -151,7 +153,7 @@ public final class TableView {
         if (keepsBytes) {
             file.readAhead(chunks);
         }
-        FileBytes bytes = keepsBytes ? file.bytes() : file.bytes().passing(file.covering(chunks));
+        FileBytes bytes = keepsBytes ? file.bytes() : file.bytes().passing(file.covering(chunks), readers);
         return makers.stream().map(maker -> maker.apply(bytes)).toList();
     }
 

@@ -68,8 +68,7 @@ final class ChunkDecoder {
         PageHeader header = readHeader();
         ColumnVector dictionary = null;
         if (header.isSetDictionary_page_header()) {
-            int entries = header.getDictionary_page_header().getNum_values();
-            dictionary = readPlain(readBody(header, Encoding.PLAIN, Scratch.NONE), entries, entries, Scratch.NONE);
+            dictionary = readDictionary(header, strings);
             header = readHeader();
         }
         Encoding encoding = header.getData_page_header().getEncoding();
@@ -86,6 +85,14 @@ final class ChunkDecoder {
             default -> throw in.damaged("it uses the encoding " + encoding);
         };
         return nulls == null ? present : spread(present, count, nulls);
+    }
+
+    private ColumnVector readDictionary(PageHeader header, Scratch strings) {
+        int entries = header.getDictionary_page_header().getNum_values();
+        ByteInput page = readBody(header, Encoding.PLAIN, strings);
+        return chunk.type().isLong()
+                ? readPlain(page, entries, entries, temporary)
+                : PlainCodec.decodeBytes(page, entries, chunk.type(), new int[entries + 1], strings);
     }
 
     private PageHeader readHeader() {

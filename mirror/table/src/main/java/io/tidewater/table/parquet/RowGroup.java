@@ -61,10 +61,10 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
     }
 
     /**
-     * The same into borrowed arrays. NULLs and a dictionary's entries are never borrowed.
+     * The same into borrowed arrays. NULLs and the offsets of a dictionary's entries are never borrowed.
      *
      * @param numbers lends those for longs and for a dictionary's codes
-     * @param strings lends those for byte strings without a dictionary
+     * @param strings lends those for byte strings
      */
     public ColumnVector read(ByteSource source, Column column, Scratch numbers, Scratch strings) {
         ColumnChunk chunk = chunk(column.id());

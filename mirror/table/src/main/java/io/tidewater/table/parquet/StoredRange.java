@@ -12,7 +12,7 @@ public final class StoredRange {
     private StoredRange() {}
 
     /** Throws {@link MissingFileException} if the object is gone, and {@link CorruptDataException} if it has been cut short. */
-    public static byte[] read(Environment environment, String object, Supplier<Optional<byte[]>> request) {
+    public static <T> T read(Environment environment, String object, Supplier<Optional<T>> request) {
         try {
             return Retries.call(environment, request).orElseThrow(() -> new MissingFileException(object));
         } catch (StoreException.PastTheEnd e) {

@@ -20,8 +20,8 @@ public final class Scratch implements AutoCloseable {
     public static final Scratch NONE = new Scratch(null);
 
     private static final int FEWEST_BYTES_SHIFT = 11;
-    private static final int MOST_BYTES_SHIFT = 21;
-    private static final long POOL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 256, 16 << 20);
+    private static final int MOST_BYTES_SHIFT = 22;
+    private static final long POOL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 256, 32 << 20);
 
     private static final Pool<long[]> VALUES = new Pool<>(long[]::new, ROWS, Long.BYTES);
     private static final Pool<int[]> CODES = new Pool<>(int[]::new, ROWS, Integer.BYTES);
@@ -80,7 +80,7 @@ public final class Scratch implements AutoCloseable {
 
     public byte[] atLeastBytes(int length) {
         int shift = Integer.SIZE - Integer.numberOfLeadingZeros(length - 1);
-        return returns != null && shift >= FEWEST_BYTES_SHIFT && shift <= MOST_BYTES_SHIFT
+        return returns != null && shift >= FEWEST_BYTES_SHIFT && shift <= MOST_BYTES_SHIFT && 1L << shift <= POOL_BYTES
                 ? borrow(BYTES.get(shift - FEWEST_BYTES_SHIFT), returns)
                 : new byte[length];
     }
