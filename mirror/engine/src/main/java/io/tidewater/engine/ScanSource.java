@@ -62,7 +62,7 @@ record ScanSource(Scan scan) implements RowSource {
 
             @Override
             public Reader newReader() {
-                return new BatchReader(pass.transientCursor(), columns);
+                return new BatchReader(pass.transientCursor(DuckChunk.CAPACITY), columns);
             }
         };
     }

@@ -10,6 +10,11 @@ public interface Scan {
     /** Starts a pass over the rows. There may be several, even at once. */
     Pass open();
 
+    /** For a reader that will take all rows, and can take long batches. It may have them read ahead, on threads that are free. */
+    default Cursor readAll() {
+        return open().cursor(Integer.MAX_VALUE);
+    }
+
     /** A guess at the number of rows, for ordering joins. */
     long estimatedRows();
 
@@ -53,8 +58,8 @@ public interface Scan {
          * The same for a reader that has done with each batch before it asks for the next. A batch's vectors may be longer
          * than its size, and are overwritten.
          */
-        default Cursor transientCursor() {
-            return cursor();
+        default Cursor transientCursor(int maxRows) {
+            return cursor(maxRows);
         }
 
         /** The heap that it and its cursors keep alive between batches, whatever the caches evict. */

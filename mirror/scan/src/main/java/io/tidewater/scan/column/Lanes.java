@@ -12,29 +12,35 @@ final class Lanes {
 
     private Lanes() {}
 
-    /** A bit for each number from byte {@code at} on, set if it lies within the bounds. */
-    static long bytesBetween(byte[] packed, int at, long least, long most) {
+    /**
+     * A bit for each number from byte {@code at} on, set if it lies within the bounds.
+     *
+     * @param small whether no number and no bound has its highest bit set
+     */
+    static long bytesBetween(byte[] packed, int at, long least, long most, boolean small) {
         long passed = 0;
         for (int word = 0; word < 8; word++) {
             long lanes = Words.littleLong(packed, at + Long.BYTES * word);
-            long inside = between(lanes, least * BYTE_ONES, most * BYTE_ONES, BYTE_ONES << 7);
+            long inside = between(lanes, least * BYTE_ONES, most * BYTE_ONES, BYTE_ONES << 7, small);
             passed = passed >>> 8 | ((inside * GATHER_BYTES) & (-1L << 56));
         }
         return passed;
     }
 
-    static long shortsBetween(byte[] packed, int at, long least, long most) {
+    static long shortsBetween(byte[] packed, int at, long least, long most, boolean small) {
         long passed = 0;
         for (int word = 0; word < 16; word++) {
             long lanes = Words.littleLong(packed, at + Long.BYTES * word);
-            long inside = between(lanes, least * SHORT_ONES, most * SHORT_ONES, SHORT_ONES << 15);
+            long inside = between(lanes, least * SHORT_ONES, most * SHORT_ONES, SHORT_ONES << 15, small);
             passed = passed >>> 4 | ((inside * GATHER_SHORTS) & (-1L << 60));
         }
         return passed;
     }
 
-    private static long between(long lanes, long least, long most, long tops) {
-        return atLeast(lanes, least, tops) & atLeast(most, lanes, tops) & tops;
+    private static long between(long lanes, long least, long most, long tops, boolean small) {
+        return small
+                ? (lanes + (tops - least)) & ((most | tops) - lanes) & tops
+                : atLeast(lanes, least, tops) & atLeast(most, lanes, tops) & tops;
     }
 
     /** Answers in each lane's highest bit. The other bits are subtracted apart from it, so no lane borrows from the next. */

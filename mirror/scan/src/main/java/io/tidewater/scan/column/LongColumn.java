@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,17 @@ final class LongColumn implements DecodedColumn {
 
     /** Testing all 64 rows of a word beats visiting the selected ones when it has this many. */
     private static final int CROWDED_WORD = 40;
+
+    private static final int CROWDED_FOR_BITMAP = 24;
+
     /** The same for each byte of a value, where {@link Lanes} test them. */
     private static final int CROWDED_LANES = 4;
 
     /** A binary search costs about as much as testing this many rows. */
     private static final int ROWS_PER_SEARCH = 96;
+
+    /** The same for a search that starts at a good guess. */
+    private static final int ROWS_PER_LEAP = 32;
 
     private static final int ROWS_PER_RUN = 8;
     private static final int MAX_INTERVALS_IN_LANES = 6;
@@ -140,8 +147,10 @@ final class LongColumn implements DecodedColumn {
         selection.remove(nulls);
         if (!(values instanceof RankBitmap bitmap)) {
             retainIntervals((LongSet) values, selection);
-        } else if (sorted && bitmap.countWithin(min, max) <= size / ROWS_PER_SEARCH) {
-            retainIntervals(bitmap.within(min, max), selection);
+        } else if (sorted
+                && max < Long.MAX_VALUE
+                && bitmap.countWithin(min, max) <= selection.count() / ROWS_PER_LEAP) {
+            retainByLeaps(bitmap, selection);
         } else {
             retainDense(bitmap, selection.words, 0, selection.words.length);
         }
@@ -210,9 +219,40 @@ final class LongColumn implements DecodedColumn {
         selection.clear(row, size);
     }
 
+    private void retainByLeaps(RankBitmap set, Selection selection) {
+        double rowsPerRank = size / ((double) max - (double) min + 1);
+        int row = 0;
+        for (OptionalLong next; row < size && (next = set.next(rank(row), max)).isPresent(); ) {
+            long rank = next.getAsLong();
+            int start = leapTo(rank, row, row + (int) Math.clamp((rank - rank(row)) * rowsPerRank, 0, size - 1 - row));
+            selection.clear(row, start);
+            row = leapTo(rank + 1, start, start);
+        }
+        selection.clear(row, size);
+    }
+
+    /** As {@link #firstAtLeast}, in steps that double from a guess. */
+    private int leapTo(long rank, int from, int guess) {
+        int low = guess;
+        int high = guess;
+        for (int step = 2; low > from && rank(low - 1) >= rank; step *= 2) {
+            high = low - 1;
+            low = Math.max(from, low - step);
+        }
+        for (int step = 2; high < size && rank(high) < rank; step *= 2) {
+            low = high + 1;
+            high = Math.min(size, high + step);
+        }
+        return firstAtLeast(rank, low, high);
+    }
+
     private int firstAtLeast(long rank, int from) {
+        return firstAtLeast(rank, from, size);
+    }
+
+    private int firstAtLeast(long rank, int from, int to) {
         int low = from;
-        int high = size;
+        int high = to;
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (rank(middle) < rank) {
@@ -255,8 +295,8 @@ final class LongColumn implements DecodedColumn {
             long failed = 0;
             if (width <= Short.BYTES && Long.bitCount(word) >= CROWDED_LANES * width) {
                 failed = ~(width == 1
-                        ? Lanes.bytesBetween(packed, base, least, most)
-                        : Lanes.shortsBetween(packed, 2 * base, least, most));
+                        ? Lanes.bytesBetween(packed, base, least, most, max - min <= Byte.MAX_VALUE)
+                        : Lanes.shortsBetween(packed, 2 * base, least, most, max - min <= Short.MAX_VALUE));
             } else if (Long.bitCount(word) >= CROWDED_WORD) {
                 for (int bit = 0; bit < Long.SIZE; bit++) {
                     failed = failed >>> 1 | LongSet.exceeds(rank(base + bit) - low, high - low);
@@ -273,7 +313,7 @@ final class LongColumn implements DecodedColumn {
 
     private void retainDense(RankBitmap set, long[] words, int from, int to) {
         for (int w = from; w < to; w++) {
-            if (Long.bitCount(words[w]) >= CROWDED_WORD) {
+            if (Long.bitCount(words[w]) >= CROWDED_FOR_BITMAP) {
                 words[w] &= set.bitsOfPacked(packed, (w << 6) * width, width, min);
                 continue;
             }
@@ -309,25 +349,44 @@ final class LongColumn implements DecodedColumn {
         if (rows[count - 1] - first == count - 1) {
             unpack(first, count, values);
         } else {
-            for (int i = 0; i < count; i++) {
-                values[i] = rank(rows[i]);
-            }
+            gather(rows, count, values);
         }
         return restore(values, count, Bits.take(nulls, rows, count));
     }
 
+    private void gather(int[] rows, int count, long[] ranks) {
+        for (int i = 0; i < count; i++) {
+            ranks[i] = rank(rows[i]);
+        }
+    }
+
     private void unpack(int first, int count, long[] ranks) {
-        for (int i = 0, at = first * width; i < count; i++, at += width) {
-            ranks[i] = min + ((long) WORD.get(packed, at) & widthMask);
+        // With a constant width, the compiler checks the bounds once.
+        switch (width) {
+            case 1 -> unpack(packed, first, 1, min, count, ranks);
+            case 2 -> unpack(packed, first, 2, min, count, ranks);
+            case 3 -> unpack(packed, first, 3, min, count, ranks);
+            case 4 -> unpack(packed, first, 4, min, count, ranks);
+            default -> {
+                for (int i = 0; i < count; i++) {
+                    ranks[i] = rank(first + i);
+                }
+            }
+        }
+    }
+
+    private static void unpack(byte[] packed, int first, int width, long min, int count, long[] ranks) {
+        long mask = (1L << (Byte.SIZE * width)) - 1;
+        int start = first * width;
+        for (int i = 0; i < count; i++) {
+            ranks[i] = min + ((long) WORD.get(packed, start + i * width) & mask);
         }
     }
 
     @Override
     public LongVector take(int[] rows) {
         long[] values = new long[rows.length];
-        for (int i = 0; i < rows.length; i++) {
-            values[i] = rank(rows[i]);
-        }
+        gather(rows, rows.length, values);
         return restore(values, values.length, Bits.take(nulls, rows));
     }
 

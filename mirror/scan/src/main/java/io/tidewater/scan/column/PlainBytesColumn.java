@@ -82,7 +82,9 @@ final class PlainBytesColumn implements DecodedColumn {
 
     @Override
     public BytesVector take(int[] rows, int count, VectorBuffer buffer) {
-        return new BytesVector(vector.data(), vector.offsets(), rows, Bits.take(nulls(), rows, count));
+        return count == size()
+                ? vector
+                : new BytesVector(vector.data(), vector.offsets(), rows, Bits.take(nulls(), rows, count));
     }
 
     @Override

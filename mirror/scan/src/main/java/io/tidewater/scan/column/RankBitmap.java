@@ -1,6 +1,7 @@
 package io.tidewater.scan.column;
 
 import com.google.common.base.Suppliers;
+import com.google.common.math.LongMath;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Value;
@@ -9,6 +10,7 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.LongVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ public final class RankBitmap implements ValueSet {
     private static final int MAX_WORDS_PER_VALUE = 16;
     private static final int MAX_WORDS = 1 << 22;
     private static final int BLOCK_BITS = 4096;
+
+    /** Such a distance and three bytes add up in an int. */
+    private static final int NEAR = 1 << 30;
 
     private final long lowest;
     /** The last word is empty, and stands for all that lie outside. */
@@ -68,6 +73,13 @@ public final class RankBitmap implements ValueSet {
         merge(word, bits);
     }
 
+    /** Of one with the same bounds. */
+    public void addAll(RankBitmap other) {
+        for (int word = 0; word < words.length; word++) {
+            words[word] |= other.words[word];
+        }
+    }
+
     private void merge(int word, long bits) {
         if ((bits & ~words[word]) != 0) {
             WORD.getAndBitwiseOr(words, word, bits);
@@ -83,12 +95,52 @@ public final class RankBitmap implements ValueSet {
 
     /** The {@link #bit} of 64 ranks, which lie from byte {@code at} on as their distances from {@code min}. */
     long bitsOfPacked(byte[] packed, int at, int width, long min) {
+        if (width < Integer.BYTES && isNear(min)) {
+            int shift = (int) (min - lowest);
+            // A constant width lets the compiler unroll each.
+            return switch (width) {
+                case 1 -> bitsOfNarrow(words, packed, at, 1, shift);
+                case 2 -> bitsOfNarrow(words, packed, at, 2, shift);
+                case 3 -> bitsOfNarrow(words, packed, at, 3, shift);
+                default -> -bit(min);
+            };
+        }
         long mask = width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
         long passed = 0;
         for (int i = Long.SIZE - 1; i >= 0; i--) {
             passed = 2 * passed + bit(min + (Words.littleLong(packed, at + i * width) & mask));
         }
         return passed;
+    }
+
+    private boolean isNear(long rank) {
+        long distance = LongMath.saturatedSubtract(rank, lowest);
+        return distance > -NEAR && distance < NEAR;
+    }
+
+    private static long bitsOfNarrow(long[] words, byte[] packed, int at, int width, int shift) {
+        int mask = (1 << (Byte.SIZE * width)) - 1;
+        int last = words.length - 1;
+        long passed = 0;
+        for (int i = Long.SIZE - 2; i >= 0; i -= 2) {
+            long pair = Words.littleLong(packed, at + i * width);
+            int first = ((int) pair & mask) + shift;
+            int second = ((int) (pair >>> (Byte.SIZE * width)) & mask) + shift;
+            passed = 4 * passed
+                    + 2 * ((words[Math.min(second >>> 6, last)] >>> second) & 1)
+                    + ((words[Math.min(first >>> 6, last)] >>> first) & 1);
+        }
+        return passed;
+    }
+
+    /** Its least value from one on that is at most {@code max}, or else empty. */
+    OptionalLong next(long from, long max) {
+        if (max < lowest || from > highest || from > max) {
+            return OptionalLong.empty();
+        }
+        int end = offsetOf(max) + 1;
+        int found = Bits.nextSet(words, offsetOf(from), end);
+        return found < end ? OptionalLong.of(lowest + found) : OptionalLong.empty();
     }
 
     Verdict covers(long min, long max) {

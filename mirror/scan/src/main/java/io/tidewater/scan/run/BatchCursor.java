@@ -30,6 +30,7 @@ final class BatchCursor implements Scan.Cursor {
     private final TableView view;
     private final List<Column> output;
     private final Reading reading;
+    private final int maxRows;
 
     /** Held for the whole hit, so that a cache too small for them does not decode them again for each batch. */
     private final List<DecodedColumn> columns = new ArrayList<>();
@@ -54,7 +55,9 @@ final class BatchCursor implements Scan.Cursor {
             List<Column> output,
             Reading reading,
             AtomicLong passBytes,
+            int maxRows,
             boolean isTransient) {
+        this.maxRows = maxRows;
         buffers = isTransient ? output.stream().map(_ -> new VectorBuffer()).toList() : null;
         this.passBytes = passBytes;
         this.reading = reading;
@@ -68,7 +71,7 @@ final class BatchCursor implements Scan.Cursor {
         if (rowsLeft == 0 && !reading.run(this::advance)) {
             return null;
         }
-        int most = Math.min(rowsLeft, Scan.BATCH_ROWS);
+        int most = Math.min(rowsLeft, maxRows);
         if (buffers == null || rows.length < most) {
             rows = new int[most];
         }

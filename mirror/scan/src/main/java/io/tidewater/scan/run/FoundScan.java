@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.tidewater.base.Work;
+import io.tidewater.scan.Batch;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.RankBitmap;
@@ -24,11 +25,15 @@ import io.tidewater.table.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +53,9 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
     private static final int ROWS_PER_SORTED_VALUE = 64;
     /** Reaching a row group costs about as much as reading so many rows. */
     private static final int ROWS_PER_HIT = 256;
+
+    private static final int SMALL_BITMAP_BITS = 1 << 20;
+    private static final int ROWS_FOR_OWN_BITMAPS = 1 << 14;
 
     private static final int SAMPLED_HITS = 16;
 
@@ -87,7 +95,18 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
     private ValueSet bitmap(Column column, long min, long max) {
         Work.charge((max - min) / Byte.SIZE);
         var bitmap = new RankBitmap(min, max);
-        forEachVector(column, (values, count) -> bitmap.addAll((LongVector) values, count));
+        // Threads that wrote to one small bitmap would keep taking its lines from each other's caches.
+        Queue<RankBitmap> shares = new ConcurrentLinkedQueue<>();
+        forEachVector(column, () -> {
+            RankBitmap own = max - min <= SMALL_BITMAP_BITS && estimatedRows > ROWS_FOR_OWN_BITMAPS
+                    ? new RankBitmap(min, max)
+                    : bitmap;
+            if (!own.equals(bitmap)) {
+                shares.add(own);
+            }
+            return (values, count) -> own.addAll((LongVector) values, count);
+        });
+        shares.forEach(bitmap::addAll);
         return bitmap;
     }
 
@@ -99,13 +118,14 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
         readAhead(List.of(column));
         return Work.ifAffordable(() -> {
             var hashes = new JoinHashes(estimatedRows);
-            forEachVector(column, hashes::add);
+            forEachVector(column, () -> hashes::add);
             return hashes;
         });
     }
 
-    private void forEachVector(Column column, ObjIntConsumer<ColumnVector> action) {
+    private void forEachVector(Column column, Supplier<ObjIntConsumer<ColumnVector>> actions) {
         forEachHit(() -> {
+            ObjIntConsumer<ColumnVector> action = actions.get();
             var buffer = new VectorBuffer();
             int[] rows = new int[BATCH_ROWS];
             return index -> {
@@ -217,6 +237,28 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
     @Override
     public boolean isExact() {
         return true;
+    }
+
+    @Override
+    public Cursor readAll() {
+        if (reading.freeThreads() <= 1 || hits.size() <= 1) {
+            return TableScan.super.readAll();
+        }
+        LongConsumer charge = Work.charger();
+        Batch[] batches = new Batch[hits.size()];
+        // The reader charges for each batch again as it takes it.
+        Work.runBriefly(() -> forEachHit(() -> index -> {
+            Hit hit = hits.get(index);
+            int[] rows = hit.selection().rows();
+            List<ColumnVector> columns = split.columns().stream()
+                    .map(column -> column(hit, column).take(rows))
+                    .toList();
+            charge.accept(
+                    columns.stream().mapToLong(ColumnVector::retainedBytes).sum());
+            batches[index] = new Batch(rows.length, columns);
+        }));
+        Iterator<Batch> rest = Arrays.asList(batches).iterator();
+        return () -> rest.hasNext() ? rest.next() : null;
     }
 
     @Override

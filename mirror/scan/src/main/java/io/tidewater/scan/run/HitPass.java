@@ -54,11 +54,11 @@ record HitPass(
 
     @Override
     public Scan.Cursor cursor() {
-        return new BatchCursor(hits, view, output, reading, cursorBytes, false);
+        return new BatchCursor(hits, view, output, reading, cursorBytes, Scan.BATCH_ROWS, false);
     }
 
     @Override
-    public Scan.Cursor transientCursor() {
-        return new BatchCursor(hits, view, output, reading, cursorBytes, true);
+    public Scan.Cursor transientCursor(int maxRows) {
+        return new BatchCursor(hits, view, output, reading, cursorBytes, maxRows, true);
     }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** One statement's access to files. */
 public final class Reading implements Cancellation {
     private static final int MAX_CONTESTED_THREADS = 4;
+    private static final long ROWS_PER_FREE_THREAD = 1 << 13;
     private static final long ROWS_PER_CONTESTED_THREAD = 1 << 23;
 
     private final Storage storage;
@@ -71,7 +72,7 @@ public final class Reading implements Cancellation {
     /** Runs a task on as many threads as so many rows are worth, and returns what each gave. They share the work themselves. */
     <T> List<T> inThreads(long rows, Supplier<T> task) {
         int threads = Math.max(
-                Math.min(HitPass.threadsFor(rows), freeThreads()),
+                (int) Math.min(rows / ROWS_PER_FREE_THREAD, freeThreads()),
                 Math.clamp(rows / ROWS_PER_CONTESTED_THREAD, 1, MAX_CONTESTED_THREADS));
         if (threads == 1) {
             return List.of(run(task));

@@ -52,7 +52,7 @@ final class Sieve {
             Bits.set(kept, rows[place]);
         }
         selection.retain(kept);
-        if (2 * passing.length <= rows.length) {
+        if (3 * passing.length <= 2 * rows.length) {
             groupsWithoutGain.set(0);
         } else {
             groupsWithoutGain.incrementAndGet();

@@ -75,8 +75,8 @@ class BorrowedArraysTest {
     @Test
     void transientBatchesAreRightWhileAnotherSweepRuns() {
         List<Scan.Cursor> cursors = List.of(
-                scan(TINY_CACHE).open().transientCursor(),
-                scan(TINY_CACHE).open().transientCursor());
+                scan(TINY_CACHE).open().transientCursor(Scan.BATCH_ROWS),
+                scan(TINY_CACHE).open().transientCursor(Scan.BATCH_ROWS));
         int rows = 0;
         for (Batch batch; (batch = cursors.getFirst().next()) != null; rows += batch.size()) {
             for (int i = 0; i < 3; i++) {
@@ -92,7 +92,7 @@ class BorrowedArraysTest {
         var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long least = Long.MAX_VALUE;
         for (int round = 0; round < 2; round++) {
-            Scan.Cursor cursor = scan(TINY_CACHE).open().transientCursor();
+            Scan.Cursor cursor = scan(TINY_CACHE).open().transientCursor(Scan.BATCH_ROWS);
             long before = threads.getCurrentThreadAllocatedBytes();
             long values = 0;
             for (Batch batch; (batch = cursor.next()) != null; ) {
