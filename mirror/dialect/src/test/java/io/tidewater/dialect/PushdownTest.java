@@ -96,12 +96,19 @@ class PushdownTest {
                 "SELECT * FROM b LEFT JOIN a ON a.id = b.id WHERE a.owner = 5",
                 "SELECT * FROM a RIGHT JOIN b ON a.id = b.id WHERE a.owner IN (5, 6) OR upper(a.note) = 'X'",
                 "SELECT * FROM b WHERE id = (SELECT id FROM a WHERE owner = 5 ORDER BY at DESC LIMIT 1 OFFSET 2)",
-                "SELECT * FROM b WHERE (SELECT min(id) FROM a WHERE owner = 5) = id"
+                "SELECT * FROM b WHERE (SELECT min(id) FROM a WHERE owner = 5) = id",
+                "SELECT * FROM a, b WHERE (a.id = b.id AND a.owner = 5) OR (b.owner = 6 AND a.id = b.id)"
             })
     void theRowsOfOneTableNarrowTheScanOfAnother(String sql) {
         assertThat(semiJoinsOfB(sql))
                 .extracting(SemiJoin::columnId, SemiJoin::otherColumnId)
                 .containsExactly(tuple(ID, ID));
+    }
+
+    @Test
+    void anEqualityThatOneAlternativeLacksNarrowsNothing() {
+        assertThat(semiJoinsOfB("SELECT * FROM a, b WHERE (a.id = b.id AND a.owner = 5) OR a.id = b.id OR b.owner = 6"))
+                .isEmpty();
     }
 
     @Test

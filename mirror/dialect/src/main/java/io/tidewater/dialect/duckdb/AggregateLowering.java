@@ -49,8 +49,15 @@ final class AggregateLowering extends PlanMapper {
         Map<Expr, Slot> slots = new HashMap<>();
         List<Projection> parts = new ArrayList<>();
         Map<Slot, Expr> compositions = new LinkedHashMap<>();
+        List<Aggregate> calls = grouping.aggregates().stream()
+                .map(Projection::value)
+                .filter(Aggregate.class::isInstance)
+                .map(Aggregate.class::cast)
+                .toList();
         for (Projection each : grouping.aggregates()) {
-            Expr value = Aggregate.replaceIn(each.value(), call -> ComposedAggregates.of(functions, call));
+            Expr value = Aggregate.replaceIn(
+                    each.value(),
+                    call -> ComposedAggregates.of(functions, ComposedAggregates.sharingParts(call, calls)));
             if (value.equals(each.value())) {
                 parts.add(each);
                 slots.put(value, each.slot());

@@ -57,14 +57,31 @@ final class ComposedAggregates {
         return Call.of(Core.CONVERT, type, site.aggregate(AggregateFunction.SUM, type, value));
     }
 
+    /** A count of numerics that are summed too counts their scales, and so neither computes them again nor prints them. */
+    static Aggregate sharingParts(Aggregate call, List<Aggregate> others) {
+        boolean isSummed = call.function() == AggregateFunction.COUNT
+                && !call.clauses().distinct()
+                && others.stream()
+                        .anyMatch(other -> other.function() == AggregateFunction.NUMERIC_SUM
+                                && other.arguments().equals(call.arguments())
+                                && other.clauses().equals(call.clauses()));
+        return isSummed && call.arguments().getFirst() instanceof Call value && value.isRepeatable()
+                ? call.calling(AggregateFunction.COUNT, List.of(partsOf(value).get(NumericSums.LIMBS)))
+                : call;
+    }
+
+    private static List<Expr> partsOf(Expr numeric) {
+        return Core.fields(Call.of(
+                CallTree.IN_PARTS,
+                SqlType.record(Collections.nCopies(NumericSums.PARTS, new SqlType.Field("", SqlType.INT8))),
+                numeric));
+    }
+
     private static Expr sumOfNumerics(Site site) {
         if (site.clauses().distinct()) {
             return site.call("#sum_of_texts", Core.relabel(listed(site, site.at(0)), SqlType.TEXT.array()));
         }
-        List<Expr> parts = Core.fields(Call.of(
-                CallTree.IN_PARTS,
-                SqlType.record(Collections.nCopies(NumericSums.PARTS, new SqlType.Field("", SqlType.INT8))),
-                site.at(0)));
+        List<Expr> parts = partsOf(site.at(0));
         SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
         List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
                 .<Expr>mapToObj(i -> site.aggregate(AggregateFunction.SUM, wide, parts.get(i)))

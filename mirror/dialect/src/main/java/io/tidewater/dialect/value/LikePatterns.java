@@ -3,6 +3,7 @@ package io.tidewater.dialect.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -17,13 +18,33 @@ public final class LikePatterns {
 
     /** @param pattern {@linkplain #complete complete}, with a backslash as its escape */
     public static Utf8Spans.Reader matcher(String pattern) {
-        String inner = ANY.trimFrom(pattern);
-        if (pattern.startsWith("%") && pattern.endsWith("%") && prefix(inner).equals(inner)) {
-            byte[] part = inner.getBytes(UTF_8);
-            return (data, from, to) -> Utf8Spans.find(part, data, from, to) < 0 ? 0 : 1;
+        if (ANY.matchesAnyOf(pattern) && SPECIAL.matchesNoneOf(ANY.removeFrom(pattern))) {
+            byte[][] parts = Splitter.on(ANY)
+                    .splitToStream(pattern)
+                    .map(part -> part.getBytes(UTF_8))
+                    .toArray(byte[][]::new);
+            return (data, from, to) -> hasInTurn(parts, data, from, to) ? 1 : 0;
         }
         byte[] wanted = pattern.getBytes(UTF_8);
         return (data, from, to) -> matches(wanted, data, from, to) ? 1 : 0;
+    }
+
+    /** Whether the text starts with the first part, ends with the last, and has the others between them. */
+    private static boolean hasInTurn(byte[][] parts, byte[] data, int from, int to) {
+        byte[] last = parts[parts.length - 1];
+        int at = from + parts[0].length;
+        int end = to - last.length;
+        if (at > end || !Utf8Spans.standsAt(parts[0], data, from) || !Utf8Spans.standsAt(last, data, end)) {
+            return false;
+        }
+        for (int i = 1; i < parts.length - 1; i++) {
+            int found = Utf8Spans.find(parts[i], data, at, end);
+            if (found < 0) {
+                return false;
+            }
+            at = found + parts[i].length;
+        }
+        return true;
     }
 
     private static boolean matches(byte[] wanted, byte[] data, int from, int to) {

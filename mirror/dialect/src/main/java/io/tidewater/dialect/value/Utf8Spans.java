@@ -98,9 +98,11 @@ public final class Utf8Spans {
     }
 
     public static long length(byte[] data, int from, int to) {
-        int length = 0;
-        for (int at = from; at < to; at++) {
-            length += continues(data[at]) ? 0 : 1;
+        int length = to - from;
+        for (int at = from; at < to; at += Long.BYTES) {
+            long word = word(data, at);
+            long continuing = word & ~(word << 1) & (ONES << 7);
+            length -= Long.bitCount(continuing << (Byte.SIZE * Math.max(0, at + Long.BYTES - to)));
         }
         return length;
     }
