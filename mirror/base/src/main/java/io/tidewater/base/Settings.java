@@ -194,7 +194,7 @@ public final class Settings {
     public static final Setting<Long> QUERY_JAVA_ROWS = add(
             "query.java_rows",
             "1M",
-            "A query that scans or joins more rows runs in DuckDB. With `0`, none runs in Java.",
+            "A query that must hold more rows at once runs in DuckDB. With `0`, none runs in Java.",
             Units::count);
     public static final Setting<Long> QUERY_SPREAD_ROWS = add(
             "query.spread_rows",

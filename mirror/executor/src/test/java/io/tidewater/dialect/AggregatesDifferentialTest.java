@@ -14,11 +14,14 @@ import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Aggregates of groups of every size, and windows with every kind of frame, get one answer from PostgreSQL, Java and DuckDB. */
 @Slow
@@ -60,6 +63,7 @@ class AggregatesDifferentialTest {
     private static Connection postgres;
     private static DuckDbMirror duckDb;
     private static DuckDbMirror inJava;
+    private static JavaMirror inBatches;
 
     @BeforeAll
     static void load() throws SQLException {
@@ -69,6 +73,8 @@ class AggregatesDifferentialTest {
         Corpus.execute(postgres, READINGS);
         duckDb = new DuckDbMirror(postgres);
         inJava = new JavaMirror(postgres);
+        var asked = new AtomicInteger();
+        inBatches = new JavaMirror(postgres, JavaMirror.helpers(() -> asked.incrementAndGet() % 11 != 0));
     }
 
     @AfterAll
@@ -76,6 +82,7 @@ class AggregatesDifferentialTest {
         server.close();
         duckDb.close();
         inJava.close();
+        inBatches.close();
     }
 
     @Test
@@ -111,6 +118,31 @@ class AggregatesDifferentialTest {
                 stddev(odd); corr(x, y); regr_slope(y, x); covar_samp(x, y); regr_r2(y, x)""").stream());
 
         assertAlike(queries, query -> duckDb.answer(query, ZoneOffset.UTC), inJava);
+        assertAlike(queries, query -> duckDb.answer(query, ZoneOffset.UTC), inBatches);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            true  | SELECT word, wild, odd, span, count(*), max(day) FROM readings GROUP BY 1, 2, 3, 4
+            true  | SELECT wide, flag, sum(loose), count(DISTINCT word) FROM readings GROUP BY 1, 2
+            true  | SELECT count(*), sum(price), max(word), stddev(x), count(DISTINCT small) FROM readings WHERE id + small < -99
+            true  | SELECT part, count(*) FROM readings WHERE id + small < -99 GROUP BY 1
+            true  | SELECT k.word, sum(r.price) FROM readings r JOIN readings k ON k.id = r.small AND k.id < 9 GROUP BY 1
+            true  | SELECT k.word, count(*) FROM readings r LEFT JOIN readings k ON k.id = r.small AND k.id < 9 GROUP BY 1
+            true  | SELECT count(*) FROM readings r WHERE NOT EXISTS (SELECT FROM readings k WHERE k.id = r.small AND k.id < 9)
+            true  | WITH t AS (SELECT small, count(*) AS n FROM readings GROUP BY 1) SELECT * FROM t WHERE n = (SELECT max(n) FROM t)
+            false | SELECT k.id, count(*) FROM readings k LEFT JOIN readings r ON k.id = r.small WHERE k.id < 20 GROUP BY 1
+            false | SELECT count(*) FROM readings k WHERE k.id < 20 AND k.id IN (SELECT small + 0 FROM readings) GROUP BY ROLLUP (part)
+            false | SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY part) AS n FROM readings) t
+            false | SELECT sum(id) FROM (SELECT id FROM readings ORDER BY x, id LIMIT 150) t
+            false | SELECT count(*) FROM (SELECT DISTINCT ON (small) id FROM readings) t
+            """)
+    void aGroupingTakesItsRowsInBatchesOnlyWhereEachCountsOnce(boolean streams, String query) {
+        int before = inBatches.streamedRuns();
+
+        assertAlike(List.of(Probe.of(query)), probe -> Answer.of(postgres, probe), inBatches);
+
+        assertThat(inBatches.streamedRuns() > before).isEqualTo(streams);
     }
 
     @Test
@@ -179,6 +211,7 @@ class AggregatesDifferentialTest {
 
     private static void bothAnswerAsPostgres(List<Probe> queries) {
         assertAlike(queries, query -> Answer.of(postgres, query), inJava);
+        assertAlike(queries, query -> Answer.of(postgres, query), inBatches);
         assertAlike(queries, query -> Answer.of(postgres, query), duckDb);
     }
 

@@ -3,25 +3,26 @@ package io.tidewater.dialect;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A scan of rows that a test has made. */
-record GivenScan(List<Batch> batches) implements Scan, Scan.Pass {
+record GivenScan(List<Batch> batches) implements Scan {
     @Override
     public Pass open() {
-        return this;
-    }
+        Queue<Batch> rest = new ConcurrentLinkedQueue<>(batches);
+        return new Pass() {
+            @Override
+            public int parallelism() {
+                return batches.size();
+            }
 
-    @Override
-    public int parallelism() {
-        return 1;
-    }
-
-    @Override
-    public Cursor cursor() {
-        Iterator<Batch> rest = batches.iterator();
-        return () -> rest.hasNext() ? rest.next() : null;
+            @Override
+            public Cursor cursor() {
+                return rest::poll;
+            }
+        };
     }
 
     @Override

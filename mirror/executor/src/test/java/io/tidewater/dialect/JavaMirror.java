@@ -10,9 +10,12 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.executor.operator.Helpers;
+import io.tidewater.executor.operator.Streams;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.scan.Batch;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
@@ -26,6 +29,8 @@ import java.sql.Statement;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Runs each translation in Java, over the same scans. As on a node, DuckDB takes what Java cannot. */
@@ -35,10 +40,35 @@ final class JavaMirror extends DuckDbMirror {
     private static final int BATCH_ROWS = 100;
 
     private final Multiset<String> leftToDuckDb = TreeMultiset.create();
+    private final Helpers helpers;
     private int runs;
+    private int streamedRuns;
 
     JavaMirror(Connection postgres) throws SQLException {
+        this(postgres, null);
+    }
+
+    /** @param helpers if given, every grouping that can takes its largest scan batch by batch */
+    JavaMirror(Connection postgres, Helpers helpers) throws SQLException {
         super(postgres);
+        this.helpers = helpers;
+    }
+
+    /** Three threads beside the caller's, for as long as they are free. */
+    static Helpers helpers(BooleanSupplier areFree) {
+        return new Helpers(Thread::startVirtualThread, new Cancellation() {
+            @Override
+            public void check() {}
+
+            @Override
+            public int freeThreads() {
+                return areFree.getAsBoolean() ? 4 : 0;
+            }
+        });
+    }
+
+    int streamedRuns() {
+        return streamedRuns;
     }
 
     @Override
@@ -46,8 +76,7 @@ final class JavaMirror extends DuckDbMirror {
         runs++;
         CompiledQuery.Result result;
         try {
-            result = CompiledQuery.of(translation)
-                    .run(binding.evaluator(), index -> scan(translation, binding, index, scans), MAX_ROWS, () -> {});
+            result = inJava(CompiledQuery.of(translation), binding, index -> scan(translation, binding, index, scans));
         } catch (NotCompilable | TooLarge e) {
             leftToDuckDb.add(e.toString());
             return super.run(translation, binding, zone, scans);
@@ -62,6 +91,17 @@ final class JavaMirror extends DuckDbMirror {
             rows.add(texts);
         }
         return rows;
+    }
+
+    private CompiledQuery.Result inJava(CompiledQuery query, Binding binding, IntFunction<Scan> scans) {
+        if (helpers == null) {
+            return query.run(binding.evaluator(), scans, MAX_ROWS, () -> {});
+        }
+        List<Scan> all =
+                IntStream.range(0, binding.scans().size()).mapToObj(scans).toList();
+        Streams streams = query.streams(all::get, _ -> true);
+        streamedRuns += streams.isEmpty() ? 0 : 1;
+        return query.run(binding.evaluator(), streams, helpers, MAX_ROWS, () -> {});
     }
 
     private Scan scan(Translation translation, Binding binding, int index, ScanSql.Form form) {

@@ -15,7 +15,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregates of one grouping, ready to be computed. Any number of runs may share them. */
@@ -79,9 +81,69 @@ public final class Aggregates {
         Work.release(inputBytes);
     }
 
+    /** Whether {@link #accumulate} can take all calls. */
+    public boolean canAccumulate() {
+        return byFilter.stream()
+                .flatMap(each -> each.calls.stream())
+                .allMatch(call -> call.accumulator().isPresent());
+    }
+
+    public Accumulated accumulate() {
+        return new Accumulated();
+    }
+
+    /** The same results for rows that come in batches, in any order. It leaves its {@link #retainedBytes} to its owner to charge. */
+    public final class Accumulated {
+        private final Accumulator[] states = new Accumulator[count];
+
+        private Accumulated() {
+            byFilter.forEach(each -> each.calls.forEach(call ->
+                    states[call.index] = call.accumulator().orElseThrow().get()));
+        }
+
+        public void add(Rows rows, BatchGroups groups, Evaluation run) {
+            for (Filtered each : byFilter) {
+                int[] passed = each.filter == null ? null : each.filter.select(rows, run);
+                Vector[] values = each.inputs.evaluate(passed == null ? rows : rows.keep(passed), run);
+                BatchGroups ofValues = passed == null ? groups : groups.take(passed);
+                var _ = each.inputs.charge(values);
+                for (CompiledCall call : each.calls) {
+                    states[call.index].add(SharedInputs.at(values, call.inputPlaces), ofValues);
+                }
+            }
+        }
+
+        /** @param groupOf for each of the other's groups, the one here */
+        public void merge(Accumulated other, int[] groupOf, int groups) {
+            for (int i = 0; i < count; i++) {
+                states[i].merge(other.states[i], groupOf, groups);
+            }
+        }
+
+        /** At least one batch must have been added, if only an empty one. The results stay charged. */
+        public List<Vector> results(int groups) {
+            List<Vector> results = new ArrayList<>(count);
+            for (Accumulator state : states) {
+                results.add(Work.briefly(() -> state.results(groups)));
+                Work.charge(results.getLast().retainedBytes());
+            }
+            return results;
+        }
+
+        public long retainedBytes() {
+            return Arrays.stream(states).mapToLong(Accumulator::retainedBytes).sum();
+        }
+
+        /** The most distinct values that any call keeps. */
+        public int keptRows() {
+            return Arrays.stream(states).mapToInt(Accumulator::keptRows).max().orElse(0);
+        }
+    }
+
     /** Applies a call's DISTINCT and ORDER BY, and then its function. */
     private static final class CompiledCall {
         final int index;
+        private final Aggregate call;
         private final GroupedFunction function;
         private final boolean distinct;
         private final List<SortKey> order;
@@ -90,11 +152,16 @@ public final class Aggregates {
 
         CompiledCall(int index, Aggregate call, SharedInputs shared, Function<Expr, CompiledExpression> compiler) {
             this.index = index;
+            this.call = call;
             function = GroupedFunction.of(call);
             distinct = call.clauses().distinct();
             order = GroupedFunction.findsItsOrder(call) ? List.of() : call.order();
             inputPlaces = shared.add(GroupedFunction.inputsOf(call), compiler);
             keyPlaces = shared.add(order.stream().map(SortKey::value).toList(), compiler);
+        }
+
+        Optional<Supplier<Accumulator>> accumulator() {
+            return Accumulator.of(call, function);
         }
 
         Vector compute(Vector[] values, int[] groupOfRow, int groups) {

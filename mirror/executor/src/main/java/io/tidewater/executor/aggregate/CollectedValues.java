@@ -20,7 +20,7 @@ final class CollectedValues {
 
     private CollectedValues() {}
 
-    static Vector first(List<Vector> inputs, int[] groupOfRow, int groups) {
+    static int[] firstPresent(List<Vector> inputs, int[] groupOfRow, int groups) {
         Vector values = inputs.getFirst();
         int[] picked = GroupedRows.noRowForEach(groups);
         for (int row = groupOfRow.length - 1; row >= 0; row--) {
@@ -28,7 +28,7 @@ final class CollectedValues {
                 picked[groupOfRow[row]] = row;
             }
         }
-        return values.takeOrNull(picked);
+        return picked;
     }
 
     static Vector arrays(List<Vector> inputs, int[] groupOfRow, int groups) {

@@ -32,6 +32,18 @@ final class Counts extends Totals {
     }
 
     @Override
+    void add(List<Vector> arguments, BatchGroups batch) {
+        if (!arguments.isEmpty() && arguments.getFirst().nulls() != null) {
+            super.add(arguments, batch);
+            return;
+        }
+        int[] sizes = batch.sizes();
+        for (int group = 0; group < sizes.length; group++) {
+            counts[batch.overallOf[group]] += sizes[group];
+        }
+    }
+
+    @Override
     public void change(int group, List<Vector> arguments, int row, int sign) {
         if (arguments.isEmpty() || !arguments.getFirst().isNull(row)) {
             counts[group] += sign;

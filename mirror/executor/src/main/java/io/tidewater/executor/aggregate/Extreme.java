@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Picks the first input from the row in which the last one is least, or greatest. */
-public final class Extreme implements GroupedFunction {
+public final class Extreme implements Picking {
     private final boolean greatest;
 
     /** Of two equal values that look different, PostgreSQL keeps the later one, unless they are of type char(n). */
@@ -21,7 +21,7 @@ public final class Extreme implements GroupedFunction {
     }
 
     @Override
-    public Vector compute(List<Vector> inputs, int[] groupOfRow, int groups) {
+    public int[] pick(List<Vector> inputs, int[] groupOfRow, int groups) {
         Vector keys = inputs.getLast();
         int[] picked = GroupedRows.noRowForEach(groups);
         if (keys instanceof LongValues longs && !keepsFirst) {
@@ -33,7 +33,7 @@ public final class Extreme implements GroupedFunction {
                 }
             }
         }
-        return inputs.getFirst().takeOrNull(picked);
+        return picked;
     }
 
     /** The one of two rows to pick. Either may be -1, for none. */

@@ -1,6 +1,7 @@
 package io.tidewater.executor.aggregate;
 
 import io.tidewater.dialect.value.Moments;
+import java.util.Arrays;
 
 /** The sums that {@link Moments#ofSums} takes, of values and products that are cut into the same pieces as DuckDB's are. */
 final class FineSums {
@@ -22,6 +23,15 @@ final class FineSums {
             addProduct(12, y, y);
             addProduct(16, x, y);
         }
+    }
+
+    void addAll(FineSums other) {
+        count += other.count;
+        Arrays.setAll(parts, at -> parts[at] + other.parts[at]);
+    }
+
+    long count() {
+        return count;
     }
 
     Moments moments() {

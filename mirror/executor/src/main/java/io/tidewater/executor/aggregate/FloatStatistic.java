@@ -16,9 +16,21 @@ import org.jspecify.annotations.Nullable;
 /** A statistic of floats in no given order. It takes a small group's rows in ascending order, and a large one's by fine sums. */
 final class FloatStatistic implements GroupedFunction {
     private final FloatsInTurn steps;
+    private final boolean pairs;
 
     FloatStatistic(Aggregate call) {
         steps = new FloatsInTurn(call);
+        pairs = call.arguments().size() == 2;
+    }
+
+    FineSums newSums() {
+        return new FineSums(pairs);
+    }
+
+    /** Of a large group. */
+    @Nullable
+    Double result(FineSums sums) {
+        return steps.result(sums.moments());
     }
 
     @Override
@@ -32,7 +44,7 @@ final class FloatStatistic implements GroupedFunction {
             int[] rows = Arrays.copyOfRange(grouped.rows, grouped.start(group), grouped.end(group));
             Moments state = Moments.NONE;
             if (rows.length > FloatAggregates.SMALL_GROUP) {
-                var sums = new FineSums(inputs.size() == 2);
+                FineSums sums = newSums();
                 for (int row : rows) {
                     sums.add(y.getDouble(row), x.getDouble(row));
                 }

@@ -106,7 +106,7 @@ final class FloatSums extends Totals {
         var other = (FloatSums) totals;
         mergeLongs(other.counts, counts, groupOf);
         unusual.merge(other.unusual, groupOf);
-        for (int group = 0; group < other.groups; group++) {
+        for (int group = 0; group < Math.min(other.groups, groupOf.length); group++) {
             addUsual(groupOf[group], other.rounded[group]);
             addUsual(groupOf[group], other.lost[group]);
             ExactSum rest = other.rest(group);

@@ -5,11 +5,14 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Decimal128;
 import io.tidewater.executor.vector.DecimalAppender;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Unscaled;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.executor.vector.WideDecimals;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the greatest scale of its terms, so the terms of each scale are counted.
  */
 final class NumberSums extends Totals {
+    private static final int PIECES = 4;
+    private static final int ROWS_PER_WIDE_SUM = 16;
+
     private final long[] unscaled = longForEachGroup();
     private final Tallies scales = new Tallies(this);
 
@@ -34,6 +40,10 @@ final class NumberSums extends Totals {
 
     @Override
     public void add(List<Vector> arguments, int[] groupOfRow) {
+        if (arguments.getFirst() instanceof WideDecimals wide && groups <= groupOfRow.length / ROWS_PER_WIDE_SUM) {
+            addWide(wide, groupOfRow);
+            return;
+        }
         if (!(arguments.getFirst() instanceof LongValues terms) || terms.shownScales() != null) {
             super.add(arguments, groupOfRow);
             return;
@@ -46,6 +56,70 @@ final class NumberSums extends Totals {
             long present = nulls == null ? 1 : (~nulls[row / Long.SIZE] >>> row) & 1;
             counts[groupOfRow[row]] += present;
             addUnscaled(groupOfRow[row], values[row] & -present);
+        }
+    }
+
+    @Override
+    void add(List<Vector> arguments, BatchGroups batch) {
+        if (!(arguments.getFirst() instanceof LongValues terms)
+                || terms.shownScales() != null
+                || terms.nulls() != null
+                || !cannotOverflow(terms)) {
+            super.add(arguments, batch);
+            return;
+        }
+        useScale(terms.scale());
+        long[] sums = batch.sums(terms.values());
+        long[] counts = scales.of(scale);
+        int[] sizes = batch.sizes();
+        for (int group = 0; group < sums.length; group++) {
+            counts[batch.overallOf[group]] += sizes[group];
+            addUnscaled(batch.overallOf[group], sums[group]);
+        }
+    }
+
+    private static boolean cannotOverflow(LongValues terms) {
+        long[] values = terms.values();
+        long bits = 0;
+        for (int row = 0, size = terms.size(); row < size; row++) {
+            bits |= values[row] ^ (values[row] >> (Long.SIZE - 1));
+        }
+        return Long.numberOfLeadingZeros(bits) > Integer.SIZE - Integer.numberOfLeadingZeros(terms.size());
+    }
+
+    /** Adds up the terms of each scale in four pieces of 32 bits, which no number of rows in one array can overflow. */
+    private void addWide(WideDecimals terms, int[] groupOfRow) {
+        List<Vector> arguments = List.of(terms);
+        long[][] piecesByScale = new long[SqlType.MAX_FIXED_DIGITS + 1][];
+        var term = new Decimal128();
+        for (int row = 0; row < groupOfRow.length; row++) {
+            if (terms.isNull(row) || !term.load(terms, row) || term.scale() >= piecesByScale.length) {
+                change(groupOfRow[row], arguments, row, 1);
+                continue;
+            }
+            scales.of(term.shownScale())[groupOfRow[row]]++;
+            if (piecesByScale[term.scale()] == null) {
+                piecesByScale[term.scale()] = new long[PIECES * groups];
+            }
+            long[] pieces = piecesByScale[term.scale()];
+            int at = PIECES * groupOfRow[row];
+            long high = term.signedHigh();
+            long low = term.signedLow();
+            pieces[at] += high >> Integer.SIZE;
+            pieces[at + 1] += Integer.toUnsignedLong((int) high);
+            pieces[at + 2] += low >>> Integer.SIZE;
+            pieces[at + 3] += Integer.toUnsignedLong((int) low);
+        }
+        for (int ofPieces = 0; ofPieces < piecesByScale.length; ofPieces++) {
+            for (int group = 0; piecesByScale[ofPieces] != null && group < groups; group++) {
+                BigInteger digits = BigInteger.ZERO;
+                for (int at = PIECES * group; at < PIECES * (group + 1); at++) {
+                    digits = digits.shiftLeft(Integer.SIZE).add(BigInteger.valueOf(piecesByScale[ofPieces][at]));
+                }
+                if (digits.signum() != 0) {
+                    addBig(group, new BigDecimal(digits, ofPieces));
+                }
+            }
         }
     }
 
@@ -76,7 +150,7 @@ final class NumberSums extends Totals {
         var other = (NumberSums) totals;
         useScale(other.scale);
         scales.merge(other.scales, groupOf);
-        for (int group = 0; group < other.groups; group++) {
+        for (int group = 0; group < Math.min(other.groups, groupOf.length); group++) {
             addUnscaled(groupOf[group], other.unscaled[group]);
             BigDecimal overflow = other.overflow(group);
             if (overflow != null) {

@@ -47,6 +47,10 @@ public abstract sealed class Totals permits Counts, NumberSums, FloatSums, Inter
         }
     }
 
+    void add(List<Vector> arguments, BatchGroups batch) {
+        add(arguments, batch.overall());
+    }
+
     /** Of rows that are added too, before the results are read. */
     public final void subtract(List<Vector> arguments, int[] groupOfRow) {
         for (int row = 0; row < groupOfRow.length; row++) {
@@ -60,7 +64,7 @@ public abstract sealed class Totals permits Counts, NumberSums, FloatSums, Inter
     /**
      * Adds the rows of another state of the same call, which stays as it is.
      *
-     * @param groupOf for each of the other's groups, the one here
+     * @param groupOf for each of the other's groups, the one here. Groups without rows may be missing at the end.
      */
     public abstract void merge(Totals other, int[] groupOf);
 
@@ -80,7 +84,7 @@ public abstract sealed class Totals permits Counts, NumberSums, FloatSums, Inter
     }
 
     static void mergeLongs(long[] from, long[] into, int[] groupOf) {
-        for (int group = 0; group < from.length; group++) {
+        for (int group = 0; group < Math.min(from.length, groupOf.length); group++) {
             into[groupOf[group]] += from[group];
         }
     }

@@ -20,11 +20,24 @@ public record Groups(int[] ofRows, int[] firstRows) {
             return new Groups(new int[size], new int[Math.min(size, 1)]);
         }
         KeyCodes all = KeyCodes.of(keys.getFirst());
+        int[] earlierRows = null;
         for (int i = 1; i < keys.size(); i++) {
             Work.step(size);
-            all = all.and(KeyCodes.of(keys.get(i)));
+            earlierRows = earlierRows == null && all.areMany() ? all.earlierRows() : earlierRows;
+            if (earlierRows == null || partsAny(keys.get(i), earlierRows)) {
+                all = all.and(KeyCodes.of(keys.get(i)));
+            }
         }
         return ofCodes(all.codes(), all.bound());
+    }
+
+    private static boolean partsAny(Vector key, int[] earlierRows) {
+        for (int row = 0; row < earlierRows.length; row++) {
+            if (earlierRows[row] >= 0 && !key.same(earlierRows[row], key, row)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** @param groups for each row a code below the bound, which it overwrites with the row's group */

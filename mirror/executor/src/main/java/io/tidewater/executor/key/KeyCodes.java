@@ -29,6 +29,22 @@ record KeyCodes(int[] codes, int bound) {
         return places >= 0 && places <= 4L * rows;
     }
 
+    /** Whether they may well be those of a table's key, on which further keys only depend. */
+    boolean areMany() {
+        return bound >= EXPECTED_KEYS;
+    }
+
+    /** For each row, the last one before it with the same code, or -1. */
+    int[] earlierRows() {
+        int[] afterLast = new int[bound];
+        int[] earlier = new int[codes.length];
+        for (int row = 0; row < codes.length; row++) {
+            earlier[row] = afterLast[codes[row]] - 1;
+            afterLast[codes[row]] = row + 1;
+        }
+        return earlier;
+    }
+
     /** For both keys together. It overwrites its own codes. */
     KeyCodes and(KeyCodes other) {
         long product = (long) bound * other.bound;

@@ -1,6 +1,5 @@
 package io.tidewater.executor.key;
 
-import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
@@ -35,15 +34,9 @@ public final class Partners {
     /** By keys that are not distinct, in the order of the other side's rows. Both sides' keys have the same representations. */
     public static Partners withSameKeys(List<Vector> probing, List<Vector> others) {
         int size = others.getFirst().size();
-        if (others.size() == 1
-                && others.getFirst() instanceof LongValues built
-                && probing.getFirst() instanceof LongValues probe
-                && built.scale() == probe.scale()
-                && built.nulls() == null
-                && probe.nulls() == null) {
-            var numbering = new LongNumbering(size);
-            int[] numbers = numbering.addAll(RowOrder.ranks(built), size);
-            return inGroups(numbering.findAll(RowOrder.ranks(probe), probe.size()), numbers, numbering.count());
+        JoinedLongs longs = JoinedLongs.of(probing, others);
+        if (longs != null) {
+            return byLongs(longs, probing.getFirst().size(), size);
         }
         int total = size + probing.getFirst().size();
         List<Vector> both = new ArrayList<>(others.size());
@@ -53,6 +46,16 @@ public final class Partners {
         Groups groups = Groups.of(both, total);
         return inGroups(
                 Arrays.copyOfRange(groups.ofRows(), size, total), Arrays.copyOf(groups.ofRows(), size), groups.count());
+    }
+
+    private static Partners byLongs(JoinedLongs keys, int probing, int others) {
+        if (!KeyCodes.isDense(keys.span(), (probing + others) / 2)) {
+            var numbering = new LongNumbering(others);
+            int[] numbers = numbering.addAll(keys.others(), others);
+            return inGroups(numbering.findAll(keys.probing(), probing), numbers, numbering.count());
+        }
+        return inGroups(
+                keys.places(keys.probing(), probing), keys.places(keys.others(), others), (int) keys.span() + 1);
     }
 
     /** By the number of each row's group, in the order of the other side's rows. */

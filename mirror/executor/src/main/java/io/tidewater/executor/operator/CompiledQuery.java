@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import com.google.common.base.Suppliers;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
@@ -13,6 +14,8 @@ import io.tidewater.scan.Scan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,7 @@ public final class CompiledQuery {
     private final Slot[] outputs;
     private final List<Operand> operands;
     private final int places;
+    private final Supplier<List<Streams.Candidate>> streamable;
 
     /** @param given stands in the query for the rows that each run is given, if it is given any */
     private CompiledQuery(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given) {
@@ -57,6 +61,8 @@ public final class CompiledQuery {
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
+        List<Streams.Grouping> groupings = compiler.outerGroupings();
+        streamable = Suppliers.memoize(() -> Streams.candidates(query, scans, groupings));
     }
 
     /** @throws NotCompilable if it has a part that only DuckDB can run */
@@ -100,6 +106,22 @@ public final class CompiledQuery {
      */
     public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps) {
         return run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW);
+    }
+
+    /** Chooses the scans that its groupings could take batch by batch, among those that are worth it. */
+    public Streams streams(IntFunction<Scan> scans, Predicate<Scan> isWorthIt) {
+        return new Streams(streamable.get(), scans, isWorthIt);
+    }
+
+    /**
+     * The same with those scans on several threads. Their rows are never all held, and do not count against {@code maxRows}.
+     *
+     * @throws TooLarge also if their groups are so many that little is gained by grouping each thread's rows
+     */
+    public Result run(Evaluator evaluator, Streams streams, Helpers helpers, long maxRows, Runnable betweenSteps) {
+        var run = new QueryRun(evaluator, operands, streams.scans(), maxRows, betweenSteps, places);
+        streams.arrange(run, helpers);
+        return run(run, RowSet.ONE_ROW);
     }
 
     private Result run(QueryRun run, RowSet given) {

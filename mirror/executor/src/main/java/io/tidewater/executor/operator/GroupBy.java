@@ -8,6 +8,9 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.aggregate.Aggregates;
+import io.tidewater.executor.aggregate.BatchGroups;
+import io.tidewater.executor.aggregate.SharedInputs;
+import io.tidewater.executor.key.GroupTable;
 import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
@@ -73,6 +76,10 @@ final class GroupBy implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
+        StreamedGrouping streamed = run.streamed(this);
+        if (streamed != null) {
+            return streamed.rows(run);
+        }
         RowSet rows = input.run(run, outer, null);
         List<Vector> values = Formula.evaluate(keys, rows, run);
         List<RowSet> parts = new ArrayList<>(sets.size());
@@ -81,6 +88,59 @@ final class GroupBy implements Operator {
             parts.add(set.keys.isEmpty() ? totals(set, rows, outer, run) : groups(set, rows, values, outer, run));
         }
         return Append.all(parts, slots, outer);
+    }
+
+    /** Whether it can be computed as {@link Partial}s. */
+    boolean canAccumulate() {
+        return !correlated
+                && sets.size() == 1
+                && sets.getFirst().keys.size() == keys.size()
+                && sets.getFirst().marks.isEmpty()
+                && aggregates.canAccumulate();
+    }
+
+    /** The groups of some of its input's rows. */
+    final class Partial {
+        private final GroupTable groups = new GroupTable();
+        private final Aggregates.Accumulated totals = aggregates.accumulate();
+
+        /** Adds all rows that the input has in this run. */
+        void add(QueryRun run) {
+            RowSet rows = input.run(run, RowSet.ONE_ROW, null);
+            if (!rows.isEmpty()) {
+                run.handle(rows.size());
+                List<Vector> values = Formula.evaluate(keys, rows, run);
+                Groups own = Groups.of(values, rows.size());
+                int[] numbers = groups.add(SharedInputs.take(values, own.firstRows()), own.count());
+                totals.add(new OperandRows(rows, run), new BatchGroups(own.ofRows(), numbers, groups.count()), run);
+            }
+        }
+
+        void merge(Partial other) {
+            if (other.groups.count() > 0) {
+                int[] numbers = groups.add(other.groups.keys(), other.groups.count());
+                totals.merge(other.totals, numbers, groups.count());
+            }
+        }
+
+        RowSet rows(QueryRun run) {
+            if (groups.count() == 0) {
+                return keys.isEmpty() ? totals(sets.getFirst(), RowSet.EMPTY, RowSet.ONE_ROW, run) : RowSet.EMPTY;
+            }
+            run.handle(groups.count());
+            List<Vector> columns = new ArrayList<>(groups.keys());
+            columns.addAll(totals.results(groups.count()));
+            return RowSet.of(groups.count(), slots, columns.toArray(Vector[]::new));
+        }
+
+        /** Its groups, or the distinct values within them. */
+        int entries() {
+            return Math.max(groups.count(), totals.keptRows());
+        }
+
+        long retainedBytes() {
+            return groups.retainedBytes() + totals.retainedBytes();
+        }
     }
 
     /** Also for an owner without rows. */

@@ -54,6 +54,8 @@ final class PlanCompiler {
     private final IdentityHashMap<Plan, List<Projection>> subqueries = new IdentityHashMap<>();
     private final Map<CommonTable, Operator> commonTables = new HashMap<>();
     private final Map<CommonTable, OpenRecursion> recursions = new HashMap<>();
+    private final List<Streams.Grouping> outerGroupings = new ArrayList<>();
+
     /** The first belong to the scans. */
     private int places;
     /** How many correlated steps lie around the one at hand. */
@@ -83,6 +85,11 @@ final class PlanCompiler {
 
     List<Operand> operands() {
         return List.copyOf(operands);
+    }
+
+    /** Those within no correlated step and no recursion. Each comes before those that it reads. */
+    List<Streams.Grouping> outerGroupings() {
+        return List.copyOf(outerGroupings.reversed());
     }
 
     /** How many things a run {@linkplain QueryRun#keep keeps}. */
@@ -309,7 +316,11 @@ final class PlanCompiler {
         var calls = new ArrayList<>(used.among(grouping.aggregates()));
         Operator rows = inTurn(
                 new JoinCompiler(this).compile(grouping.from(), grouping.where(), correlated), grouping.from(), calls);
-        return new GroupBy(rows, correlated, grouping, calls, this);
+        var groups = new GroupBy(rows, correlated, grouping, calls, this);
+        if (nesting == 0 && recursions.isEmpty()) {
+            outerGroupings.add(new Streams.Grouping(grouping, groups));
+        }
+        return groups;
     }
 
     /** The keys of a usual order do not tell the arms of a UNION ALL apart. There it has the calls go by the rows' places instead. */

@@ -4,8 +4,13 @@ import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,9 @@ final class QueryRun extends Evaluation {
     private final Runnable betweenSteps;
     private final @Nullable Object[] kept;
     private final long maxBytes = Work.heldBytes() + MemoryAccount.STATEMENTS.limitBytes() / 4;
+    private final Map<GroupBy, StreamedGrouping> streamed = new HashMap<>();
+    private int fedScan = -1;
+    private Iterator<Batch> fed = Collections.emptyIterator();
     private long scanned;
     private long handled;
     private boolean partedTies;
@@ -45,8 +53,37 @@ final class QueryRun extends Evaluation {
         return operands.get(column);
     }
 
-    Scan scan(int index) {
-        return scans.apply(index);
+    /** A run of the same query that has kept nothing yet, for the calling thread. */
+    QueryRun fork(Runnable betweenItsSteps) {
+        return new QueryRun(evaluator(), operands, scans, maxRows, betweenItsSteps, kept.length);
+    }
+
+    void stream(GroupBy grouping, StreamedGrouping how) {
+        streamed.put(grouping, how);
+    }
+
+    @Nullable
+    StreamedGrouping streamed(GroupBy grouping) {
+        return streamed.get(grouping);
+    }
+
+    /** @param whole whether all its rows will be read */
+    Scan.Cursor open(int scan, boolean whole) {
+        if (scan == fedScan) {
+            return () -> fed.hasNext() ? fed.next() : null;
+        }
+        return whole && fedScan < 0
+                ? scans.apply(scan).readAll()
+                : scans.apply(scan).open().cursor(Integer.MAX_VALUE);
+    }
+
+    /** From now on a scan has just these rows, and the limits count anew. */
+    void feed(int scan, List<Batch> batches) {
+        fedScan = scan;
+        fed = batches.iterator();
+        kept[scan] = null;
+        scanned = 0;
+        handled = 0;
     }
 
     /** Ends the run if no step may have so many rows. */
@@ -68,6 +105,11 @@ final class QueryRun extends Evaluation {
     void examine(long rows) {
         handled += rows + ROWS_PER_STEP;
         admit(0);
+    }
+
+    /** Waits or throws, if the statement should. */
+    void giveWay() {
+        betweenSteps.run();
     }
 
     void notePartedTies() {

@@ -52,7 +52,7 @@ final class TableRead implements Operator {
         var read = (Progress) run.kept(scan);
         if (read == null) {
             read = new Progress();
-            read.cursor = run.scan(scan).open().cursor(Integer.MAX_VALUE);
+            read.cursor = run.open(scan, wanted == Long.MAX_VALUE);
             run.keep(scan, read);
         }
         while (read.cursor != null && read.size < wanted) {
@@ -72,7 +72,7 @@ final class TableRead implements Operator {
         Vector[] vectors = new Vector[slots.length];
         long bytes = 0;
         for (int i = 0; i < vectors.length; i++) {
-            vectors[i] = StoredColumns.read(batch.columns().get(columns[i]), slots[i].type());
+            vectors[i] = StoredColumns.read(batch.columns().get(columns[i]), batch.size(), slots[i].type());
             bytes += vectors[i].retainedBytes();
         }
         Work.charge(bytes);

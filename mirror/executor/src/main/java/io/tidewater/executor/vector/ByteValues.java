@@ -3,6 +3,7 @@ package io.tidewater.executor.vector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.dialect.value.Footprint;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.table.vector.Bits;
 import java.nio.ByteBuffer;
@@ -188,9 +189,24 @@ public final class ByteValues extends Vector {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // One entry of one dictionary needs no look at its bytes.
     public boolean equal(int row, Vector other, int otherRow) {
         var bytes = (ByteValues) other;
-        return Arrays.equals(data, start(row), end(row), bytes.data, bytes.start(otherRow), bytes.end(otherRow));
+        int entry = entry(row);
+        int otherEntry = bytes.entry(otherRow);
+        if (entry == otherEntry && offsets == bytes.offsets && data == bytes.data) {
+            return true;
+        }
+        int start = offsets[entry];
+        int otherStart = bytes.offsets[otherEntry];
+        int length = offsets[entry + 1] - start;
+        if (length != bytes.offsets[otherEntry + 1] - otherStart) {
+            return false;
+        } else if (length > Long.BYTES) {
+            return Arrays.equals(data, start, start + length, bytes.data, otherStart, otherStart + length);
+        }
+        long differences = Utf8Spans.word(data, start) ^ Utf8Spans.word(bytes.data, otherStart);
+        return Long.numberOfTrailingZeros(differences) >= Byte.SIZE * length;
     }
 
     @Override

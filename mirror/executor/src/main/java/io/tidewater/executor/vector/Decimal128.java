@@ -94,7 +94,7 @@ public final class Decimal128 {
         shown = newShown;
     }
 
-    long signedHigh() {
+    public long signedHigh() {
         return negative ? ~high + (low == 0 ? 1 : 0) : high;
     }
 

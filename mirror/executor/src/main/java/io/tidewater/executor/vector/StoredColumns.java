@@ -17,15 +17,21 @@ public final class StoredColumns {
 
     /** @param type that of the column's slot in its scan */
     public static Vector read(ColumnVector column, SqlType type) {
+        return read(column, column.size(), type);
+    }
+
+    /** Of its first rows. */
+    public static Vector read(ColumnVector column, int size, SqlType type) {
         var representation = Representation.of(type);
         return switch (column) {
             case LongVector longs ->
-                new LongValues(representation, longs.size(), longs.values(), longs.nulls(), type.scale(), null);
-            case BytesVector bytes when representation == Representation.DECIMAL -> numerics(bytes, type);
+                new LongValues(representation, size, longs.values(), longs.nulls(), type.scale(), null);
+            case BytesVector bytes
+            when representation == Representation.DECIMAL -> numerics(bytes.slice(0, size), type);
             case BytesVector bytes ->
                 new ByteValues(
                         representation,
-                        bytes.size(),
+                        size,
                         bytes.data(),
                         bytes.offsets(),
                         bytes.entryCount(),

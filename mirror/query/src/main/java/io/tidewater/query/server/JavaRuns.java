@@ -5,11 +5,13 @@ import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.JavaAnswer;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.executor.operator.Streams;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.server.RunSizes.Size;
@@ -17,6 +19,7 @@ import io.tidewater.scan.Scan;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries in Java, on their sessions' threads, and notes how large they prove. */
@@ -25,16 +28,21 @@ final class JavaRuns {
 
     /** A run over so many rows takes under a millisecond. */
     private static final long SMALL_ROWS = 20_000;
+    /** Up to so many rows, one thread here is done before DuckDB has got all of its own going. */
+    static final long LONE_ROWS = 300_000;
+
     /** As in DuckDB's quick lane. A larger result is better streamed. */
     private static final long MAX_RESULT_BYTES = 2 << 20;
 
     private static final long LATE_NANOS = Duration.ofMillis(10).toNanos();
 
     private final QueryEngine engine;
+    private final LoneStreams loneStreams;
     private final Counter answered;
     private final Counter handedOver;
 
-    JavaRuns(NodeContext context, QueryEngine engine) {
+    JavaRuns(NodeContext context, QueryEngine engine, LoneStreams loneStreams) {
+        this.loneStreams = loneStreams;
         this.engine = engine;
         answered = context.metrics().counter("java_answers");
         handedOver = context.metrics().counter("java_handovers");
@@ -58,13 +66,17 @@ final class JavaRuns {
     }
 
     /** By the estimates of its scans, which it plans. */
-    static Size expectedSize(BoundQuery query) {
-        return gainsFromThreads(query) ? Size.LARGE : sizeOf(expectedRows(query), maxRows(query));
+    Size expectedSize(CompiledQuery compiled, BoundQuery query) {
+        Size whole = gainsFromThreads(query) ? Size.LARGE : sizeOf(expectedRows(query), maxRows(query));
+        return whole == Size.LARGE
+                        && loneStreams.of(compiled, query, maxRows(query)).isPresent()
+                ? Size.MIDDLING
+                : whole;
     }
 
     /** Whether DuckDB would end it sooner, since the node is idle. */
     static boolean gainsFromThreads(BoundQuery query) {
-        return QueryEngine.gainsFromFreeThreads(query.scans(), query.running());
+        return QueryEngine.gainsFromFreeThreads(query.scans(), query.running()) && expectedRows(query) > LONE_ROWS;
     }
 
     private static Size sizeOf(long rows, long maxRows) {
@@ -93,14 +105,27 @@ final class JavaRuns {
             start[0] = System.nanoTime();
             long maxRows = maxRows(query);
             long expectedRows = expectedRows(query);
-            Size expected = sizeOf(expectedRows, maxRows);
-            if (expected.compareTo(most) > 0 || standsBack.test(query)) {
+            Size whole = sizeOf(expectedRows, maxRows);
+            Optional<Streams> streams = loneStreams.of(compiled, query, maxRows);
+            Size expected = streams.isPresent() && whole == Size.LARGE ? Size.MIDDLING : whole;
+            boolean triesWhole = whole.compareTo(most) <= 0 && !standsBack.test(query);
+            if (expected.compareTo(most) > 0 || (streams.isEmpty() && !triesWhole)) {
                 found[0] = expected;
                 return null;
             }
             running.expectRows(expectedRows);
-            HeldRows answer = Work.briefly(() -> Work.ifAffordable(() -> compute(compiled, query, maxRows)))
+            Evaluator evaluator = query.binding().evaluator();
+            HeldRows answer = streams.map(chosen -> attempt(
+                            compiled,
+                            () -> compiled.run(
+                                    evaluator, chosen, LoneStreams.helpers(query), maxRows, running::giveWay)))
                     .orElse(null);
+            if (answer == null && triesWhole) {
+                answer =
+                        attempt(compiled, () -> compiled.run(evaluator, query.scans()::get, maxRows, running::giveWay));
+            } else if (answer == null) {
+                found[0] = whole;
+            }
             if (answer == null) {
                 handedOver.increment();
             } else {
@@ -117,11 +142,11 @@ final class JavaRuns {
         return rows;
     }
 
-    private static @Nullable HeldRows compute(CompiledQuery compiled, BoundQuery query, long maxRows) {
+    private static @Nullable HeldRows attempt(CompiledQuery compiled, Supplier<CompiledQuery.Result> run) {
         try {
-            CompiledQuery.Result result =
-                    compiled.run(query.binding().evaluator(), query.scans()::get, maxRows, query.running()::giveWay);
-            return JavaAnswer.of(compiled.outputs(), result, MAX_RESULT_BYTES);
+            return Work.briefly(() ->
+                            Work.ifAffordable(() -> JavaAnswer.of(compiled.outputs(), run.get(), MAX_RESULT_BYTES)))
+                    .orElse(null);
         } catch (TooLarge _) {
             return null;
         }

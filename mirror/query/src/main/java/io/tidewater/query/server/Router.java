@@ -57,8 +57,8 @@ final class Router {
             SpreadQueries spread) {
         this.engine = engine;
         this.maintained = maintained;
-        java = new JavaRuns(context, engine);
         totals = new SpreadTotals(context, scans, engine);
+        java = new JavaRuns(context, engine, new LoneStreams(spread, totals));
         this.spread = spread;
         duckDbRuns = context.metrics().counter("duckdb_runs");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
@@ -182,7 +182,9 @@ final class Router {
     /** Of a run now. It plans the query's scans, and counts as no run itself. */
     Description describe(BoundQuery query) {
         Placement placement = engine.place(query.job(false), query.running());
-        Size size = JavaRuns.compiled(query).isPresent() ? JavaRuns.expectedSize(query) : Size.LARGE;
+        Size size = JavaRuns.compiled(query)
+                .map(compiled -> java.expectedSize(compiled, query))
+                .orElse(Size.LARGE);
         if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
             return new Description(
                     "Java", Statement.Verdict.no("its rows are few").text());

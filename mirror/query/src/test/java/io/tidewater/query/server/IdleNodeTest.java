@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An idle node gives DuckDB some queries that a busy one runs in Java. Both answer the same. */
+/** An idle node gives DuckDB some queries that a busy one runs in Java, and the other way round. Both answer the same. */
 class IdleNodeTest {
     private static TestServer server;
     private static Connection live;
@@ -27,7 +27,7 @@ class IdleNodeTest {
     @BeforeAll
     static void start(@TempDir Path dir) throws SQLException {
         server = new TestServer(dir, Map.of("query.heavy_threads", "4", "query.quick_time", "60s"));
-        server.commitNumbers(200_000);
+        server.commitNumbers(400_000);
         live = server.connect();
     }
 
@@ -35,7 +35,7 @@ class IdleNodeTest {
     void awaitIdleness() {
         Eventually.until(
                 "DuckDB goes first",
-                () -> Answer.of(live, Probe.of("EXPLAIN SELECT sum(n % 7) FROM numbers"))
+                () -> Answer.of(live, Probe.of("EXPLAIN SELECT sum(n % 7) FROM (TABLE numbers OFFSET 0) numbers"))
                         .toString()
                         .contains("Route: DuckDB"));
     }
@@ -48,16 +48,44 @@ class IdleNodeTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            a sum beyond 38 digits | SELECT sum((n * 1e32)::numeric(38)) = 20000100000e32 FROM numbers | t
-            nested series | SELECT count(*) FROM (SELECT generate_series(1, generate_series(1, n % 2)), unnest(ARRAY[1]) FROM numbers) s | 100000
-            a guarded division | SELECT count(*) FROM numbers WHERE n % 2 + 0 <> 0 AND 5.0 / (n % 2) > 2 | 100000
+            a sum beyond 38 digits | SELECT sum((n * 1e32)::numeric(38)) = 80000200000e32 FROM numbers | t
+            nested series | SELECT count(*) FROM (SELECT generate_series(1, generate_series(1, n % 2)), unnest(ARRAY[1]) FROM numbers) s | 200000
+            a guarded division | SELECT count(*) FROM numbers WHERE n % 2 + 0 <> 0 AND 5.0 / (n % 2) > 2 | 200000
             """)
     void answersWhatOnlyJavaCan(String form, String sql, String answer) throws SQLException {
         assertThat(rows(live, sql)).as(form).containsExactly(answer);
+        assertThat(rows(live, whole(sql))).as(form).containsExactly(answer);
+    }
+
+    /** An offset keeps a grouping from taking the table in batches. */
+    private static String whole(String sql) {
+        return sql.replace("FROM numbers", "FROM (TABLE numbers OFFSET 0) numbers");
+    }
+
+    @Test
+    void fewGroupsOfMoreRowsThanJavaHoldsAreComputedThere() throws SQLException {
+        String sql =
+                "SELECT n % 2, sum(n), percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FROM numbers GROUP BY 1 ORDER BY 1";
+        double before = server.metrics.counter("duckdb_runs").count();
+
+        try (Connection limited = server.connectWith("options=-c%20tidewater.java_rows=100000")) {
+            assertThat(rows(limited, sql)).containsExactly("0|40000200000|200000", "1|40000000000|199999");
+        }
+
+        assertThat(server.metrics.counter("duckdb_runs").count()).isEqualTo(before);
+    }
+
+    @Test
+    void tooManyGroupsForItsThreadsStillGetAnAnswerThatOnlyJavaHas() throws SQLException {
+        String groups = "SELECT n / 2, sum((9e37 + n)::numeric(38)) AS total FROM numbers GROUP BY 1";
+
+        assertThat(rows(live, "SELECT count(*) FROM (" + groups + ") g WHERE total > 1e38"))
+                .containsExactly("199999");
     }
 
     @Test
     void reportsAnErrorThatBothExecutorsMeet() {
         assertThat(failure(live, "SELECT sum(5 / (n % 2)) FROM numbers")).startsWith("22012");
+        assertThat(failure(live, whole("SELECT sum(5 / (n % 2)) FROM numbers"))).startsWith("22012");
     }
 }

@@ -222,7 +222,11 @@ final class LongColumn implements DecodedColumn {
     private void retainByLeaps(RankBitmap set, Selection selection) {
         double rowsPerRank = size / ((double) max - (double) min + 1);
         int row = 0;
-        for (OptionalLong next; row < size && (next = set.next(rank(row), max)).isPresent(); ) {
+        while (row < size) {
+            OptionalLong next = set.next(rank(row), max);
+            if (next.isEmpty()) {
+                break;
+            }
             long rank = next.getAsLong();
             int start = leapTo(rank, row, row + (int) Math.clamp((rank - rank(row)) * rowsPerRank, 0, size - 1 - row));
             selection.clear(row, start);

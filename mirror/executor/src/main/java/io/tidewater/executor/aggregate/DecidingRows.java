@@ -1,0 +1,80 @@
+package io.tidewater.executor.aggregate;
+
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/** Keeps only the rows that can still show in a call's result: the best of each group, or one for each distinct value. */
+final class DecidingRows implements Accumulator {
+    private static final int FEW_ROWS = 1024;
+
+    private interface Choice {
+        int[] rows(List<Vector> inputs, int[] groupOfRow, int groups);
+    }
+
+    private final GroupedFunction function;
+    private final Choice choice;
+    private KeptRows kept = new KeptRows();
+    private int lastChosen;
+
+    private DecidingRows(GroupedFunction function, Choice choice) {
+        this.function = function;
+        this.choice = choice;
+    }
+
+    static DecidingRows picked(Picking function) {
+        return new DecidingRows(
+                function,
+                (inputs, groupOfRow, groups) -> Arrays.stream(function.pick(inputs, groupOfRow, groups))
+                        .filter(row -> row >= 0)
+                        .toArray());
+    }
+
+    static DecidingRows distinct(GroupedFunction function) {
+        return new DecidingRows(
+                function,
+                (inputs, groupOfRow, groups) -> GroupedRows.byValue(groupOfRow, groups, inputs.getFirst())
+                        .firstRows());
+    }
+
+    @Override
+    public void add(List<Vector> inputs, BatchGroups groups) {
+        int[] rows = choice.rows(inputs, groups.withinBatch, groups.overallOf.length);
+        lastChosen = Math.max(lastChosen, rows.length);
+        kept.add(inputs, rows, groups.withinBatch, groups.overallOf);
+        if (kept.size() > 2 * lastChosen + FEW_ROWS) {
+            chooseAgain(groups.overallCount);
+        }
+    }
+
+    @Override
+    public void merge(Accumulator other, int[] groupOf, int groups) {
+        kept.addAll(((DecidingRows) other).kept, groupOf);
+        chooseAgain(groups);
+    }
+
+    private void chooseAgain(int groups) {
+        List<Vector> inputs = kept.inputs();
+        int[] groupOfRow = kept.groupOfRow();
+        kept = new KeptRows();
+        kept.add(inputs, choice.rows(inputs, groupOfRow, groups), groupOfRow, Selections.all(groups));
+        lastChosen = kept.size();
+    }
+
+    @Override
+    public Vector results(int groups) {
+        chooseAgain(groups);
+        return function.compute(kept.inputs(), kept.groupOfRow(), groups);
+    }
+
+    @Override
+    public long retainedBytes() {
+        return kept.retainedBytes();
+    }
+
+    @Override
+    public int keptRows() {
+        return lastChosen;
+    }
+}

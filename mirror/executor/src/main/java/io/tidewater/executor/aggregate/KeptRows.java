@@ -1,0 +1,54 @@
+package io.tidewater.executor.aggregate;
+
+import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Copies of some rows of a call's inputs, each with its group. */
+final class KeptRows {
+    private final List<Appender> columns = new ArrayList<>();
+    private int[] groups = {};
+    private int size;
+
+    /** @param overallOf turns the numbers in {@code groupOfRow} into those that are kept */
+    void add(List<Vector> inputs, int[] rows, int[] groupOfRow, int[] overallOf) {
+        for (int i = 0; i < inputs.size(); i++) {
+            if (i == columns.size()) {
+                columns.add(Appender.of(inputs.get(i).representation(), rows.length));
+            }
+            for (int row : rows) {
+                columns.get(i).add(inputs.get(i), row);
+            }
+        }
+        if (size + rows.length > groups.length) {
+            groups = Arrays.copyOf(groups, 2 * size + rows.length);
+        }
+        for (int row : rows) {
+            groups[size++] = overallOf[groupOfRow[row]];
+        }
+    }
+
+    void addAll(KeptRows other, int[] groupOf) {
+        add(other.inputs(), Selections.all(other.size), other.groups, groupOf);
+    }
+
+    List<Vector> inputs() {
+        return columns.stream().map(Appender::vector).toList();
+    }
+
+    int[] groupOfRow() {
+        return Arrays.copyOf(groups, size);
+    }
+
+    int size() {
+        return size;
+    }
+
+    long retainedBytes() {
+        return (long) Integer.BYTES * groups.length
+                + columns.stream().mapToLong(Appender::retainedBytes).sum();
+    }
+}

@@ -1,0 +1,15 @@
+package io.tidewater.executor.aggregate;
+
+import io.tidewater.executor.vector.Vector;
+import java.util.List;
+
+/** An aggregate that is the first input in one of the group's rows. */
+interface Picking extends GroupedFunction {
+    /** That row for each group, or -1. */
+    int[] pick(List<Vector> inputs, int[] groupOfRow, int groups);
+
+    @Override
+    default Vector compute(List<Vector> inputs, int[] groupOfRow, int groups) {
+        return inputs.getFirst().takeOrNull(pick(inputs, groupOfRow, groups));
+    }
+}
