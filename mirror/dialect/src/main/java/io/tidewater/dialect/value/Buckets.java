@@ -43,6 +43,9 @@ public final class Buckets {
     }
 
     private static int compare(Number left, Number right) {
+        if (left instanceof BigDecimal first && right instanceof BigDecimal second) {
+            return first.compareTo(second);
+        }
         return Integer.signum(
                 left instanceof Double && right instanceof Double
                         ? ValueOrder.compare(left, right)

@@ -170,8 +170,8 @@ public final class Aggregates {
             if (!distinct) {
                 return inOrder(inputs, keys, groupOfRow, groups);
             }
-            int[] rows = GroupedRows.byValue(groupOfRow, groups, (order.isEmpty() ? inputs : keys).getFirst())
-                    .firstRows();
+            int[] rows =
+                    new GroupedRows(groupOfRow, groups, null).firstOfEach((order.isEmpty() ? inputs : keys).getFirst());
             return inOrder(
                     SharedInputs.take(inputs, rows),
                     SharedInputs.take(keys, rows),

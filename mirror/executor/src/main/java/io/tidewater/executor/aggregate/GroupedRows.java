@@ -52,6 +52,25 @@ public final class GroupedRows {
         return Groups.of(groups == 1 ? List.of(keys) : List.of(asKey(groupOfRow), keys), groupOfRow.length);
     }
 
+    /** Of each group in turn, the first row with each value of a key. */
+    int[] firstOfEach(Vector key) {
+        Groups values = Groups.of(List.of(key), key.size());
+        int[] valueOfRow = values.ofRows();
+        // One more than the last group that had each value.
+        int[] seenIn = new int[values.count()];
+        int[] firsts = new int[rows.length];
+        int count = 0;
+        for (int group = 0, at = 0; at < rows.length; group++) {
+            for (int end = end(group); at < end; at++) {
+                int value = valueOfRow[rows[at]];
+                firsts[count] = rows[at];
+                count += seenIn[value] == group + 1 ? 0 : 1;
+                seenIn[value] = group + 1;
+            }
+        }
+        return Selections.first(firsts, count);
+    }
+
     private static Vector asKey(int[] groups) {
         long[] values = new long[groups.length];
         for (int row = 0; row < values.length; row++) {

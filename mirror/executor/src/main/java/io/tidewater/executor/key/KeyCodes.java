@@ -3,6 +3,7 @@ package io.tidewater.executor.key;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Vector;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -110,27 +111,7 @@ record KeyCodes(int[] codes, int bound) {
     }
 
     private static KeyCodes byHashes(Vector key) {
-        int size = key.size();
-        long[] hashes = new long[size];
-        key.hashInto(hashes);
-        // One more than the first row of each key.
-        int[] table = new int[Integer.highestOneBit(Math.max(size, 1)) * 4];
-        int mask = table.length - 1;
-        int[] codes = new int[size];
-        int count = 0;
-        for (int row = 0; row < size; row++) {
-            int place = (int) hashes[row] & mask;
-            int first;
-            while ((first = table[place] - 1) >= 0 && !(hashes[first] == hashes[row] && key.same(first, key, row))) {
-                place = (place + 1) & mask;
-            }
-            if (first < 0) {
-                table[place] = row + 1;
-                codes[row] = count++;
-            } else {
-                codes[row] = codes[first];
-            }
-        }
-        return new KeyCodes(codes, count);
+        var numbering = new RowNumbering(List.of(key));
+        return new KeyCodes(numbering.numbers(), numbering.count());
     }
 }

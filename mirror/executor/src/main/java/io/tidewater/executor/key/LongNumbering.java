@@ -1,18 +1,22 @@
 package io.tidewater.executor.key;
 
+import java.util.Arrays;
+
 /** Numbers distinct longs from 0, in the order in which they are added. */
 final class LongNumbering {
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
+    /** By their numbers. */
     private long[] keys;
+
     /** One more than the number of each key, or 0 at a free place. */
-    private int[] numbers;
+    private int[] table;
 
     private int count;
 
     LongNumbering(int expected) {
-        keys = new long[Integer.highestOneBit(Math.max(expected, 2)) * 4];
-        numbers = new int[keys.length];
+        keys = new long[Math.max(expected, 2)];
+        table = tableFor(keys.length);
     }
 
     int count() {
@@ -22,54 +26,58 @@ final class LongNumbering {
     int[] addAll(long[] values, int size) {
         int[] found = new int[size];
         for (int row = 0; row < size; row++) {
-            found[row] = row > 0 && values[row] == values[row - 1] ? found[row - 1] : add(values[row]);
+            found[row] = row > 0 && values[row] == values[row - 1] ? found[row - 1] : add(values[row], size - row);
         }
         return found;
     }
 
-    /** With -1 for each value that was never added. */
+    /** With -1 for each value that was never added. Children mostly lie in the order of their parents, and then need no hash. */
     int[] findAll(long[] values, int size) {
         int[] found = new int[size];
+        int last = -1;
         for (int row = 0; row < size; row++) {
-            found[row] = row > 0 && values[row] == values[row - 1] ? found[row - 1] : numbers[place(values[row])] - 1;
+            long value = values[row];
+            if (row == 0 || value != values[row - 1]) {
+                last = last + 1 < count && keys[last + 1] == value ? last + 1 : table[place(value)] - 1;
+            }
+            found[row] = last;
         }
         return found;
     }
 
-    private int add(long key) {
+    /** @param left the most keys that may still come, with this one */
+    private int add(long key, int left) {
         int place = place(key);
-        if (numbers[place] != 0) {
-            return numbers[place] - 1;
+        if (table[place] == 0) {
+            if (count == keys.length) {
+                grow(count + Math.min(7 * count, left));
+                place = place(key);
+            }
+            keys[count] = key;
+            table[place] = ++count;
         }
-        keys[place] = key;
-        numbers[place] = ++count;
-        if (2 * count > keys.length) {
-            grow();
-        }
-        return count - 1;
+        return table[place] - 1;
     }
 
     private int place(long key) {
-        int mask = keys.length - 1;
+        int mask = table.length - 1;
         long mixed = key * MULTIPLIER;
         int place = (int) (((mixed ^ (mixed >>> 32)) * MULTIPLIER) >>> 32) & mask;
-        while (numbers[place] != 0 && keys[place] != key) {
+        while (table[place] != 0 && keys[table[place] - 1] != key) {
             place = (place + 1) & mask;
         }
         return place;
     }
 
-    private void grow() {
-        long[] oldKeys = keys;
-        int[] oldNumbers = numbers;
-        keys = new long[4 * oldKeys.length];
-        numbers = new int[keys.length];
-        for (int old = 0; old < oldKeys.length; old++) {
-            if (oldNumbers[old] != 0) {
-                int place = place(oldKeys[old]);
-                keys[place] = oldKeys[old];
-                numbers[place] = oldNumbers[old];
-            }
+    private void grow(int room) {
+        keys = Arrays.copyOf(keys, room);
+        table = tableFor(room);
+        for (int number = 0; number < count; number++) {
+            table[place(keys[number])] = number + 1;
         }
+    }
+
+    private static int[] tableFor(int keys) {
+        return new int[Integer.highestOneBit(keys) * 4];
     }
 }

@@ -2,7 +2,6 @@ package io.tidewater.executor.key;
 
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,14 +37,8 @@ public final class Partners {
         if (longs != null) {
             return byLongs(longs, probing.getFirst().size(), size);
         }
-        int total = size + probing.getFirst().size();
-        List<Vector> both = new ArrayList<>(others.size());
-        for (int i = 0; i < others.size(); i++) {
-            both.add(Vector.concat(others.get(i).representation(), List.of(others.get(i), probing.get(i))));
-        }
-        Groups groups = Groups.of(both, total);
-        return inGroups(
-                Arrays.copyOfRange(groups.ofRows(), size, total), Arrays.copyOf(groups.ofRows(), size), groups.count());
+        var numbering = new RowNumbering(others);
+        return inGroups(numbering.findAll(probing), numbering.numbers(), numbering.count());
     }
 
     private static Partners byLongs(JoinedLongs keys, int probing, int others) {
