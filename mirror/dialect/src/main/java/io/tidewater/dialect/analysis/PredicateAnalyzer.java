@@ -7,6 +7,7 @@ import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Composites;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.PaddedKeys;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.CommonTable;
@@ -225,11 +226,14 @@ final class PredicateAnalyzer {
         }
         checkRivals(symbol, value, rows.values().getFirst());
         Expr other = operand(rows.values().getFirst());
-        List<Expr> keys = Comparisons.keys(
+        List<Expr> keys = PaddedKeys.asStored(
                 functions,
                 comparison,
-                CitextOperands.beside(functions, value, other),
-                CitextOperands.beside(functions, other, value));
+                Comparisons.keys(
+                        functions,
+                        comparison,
+                        CitextOperands.beside(functions, value, other),
+                        CitextOperands.beside(functions, other, value)));
         return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
     }
 

@@ -107,7 +107,7 @@ public final class Comparisons {
         if (direct.isPresent()) {
             return direct.get();
         }
-        List<Expr> keys = keys(functions, comparison, left, right);
+        List<Expr> keys = PaddedKeys.asStored(functions, comparison, keys(functions, comparison, left, right));
         Expr holds = comparison.apply(keys.getFirst(), keys.getLast());
         return comparison.needsOrder() && keys.getFirst().type().is(Kind.ARRAY)
                 ? Call.of(APART, SqlType.BOOL, holds)

@@ -36,7 +36,7 @@ record ColumnFilters(int id, SqlType type) {
      */
     private record Floor(@Nullable Value value, boolean exact) {}
 
-    /** Whether the column's stored form has the order, or for an enum the equality, that the type has. */
+    /** Whether the column's stored form has the order, or for an enum the equality, that the type has. A plan trims a {@code char(n)} where that matters. */
     static boolean canFilter(SqlType type) {
         return switch (type.kind()) {
             case BOOL,
@@ -51,6 +51,7 @@ record ColumnFilters(int id, SqlType type) {
                     TIMESTAMPTZ,
                     TEXT,
                     VARCHAR,
+                    BPCHAR,
                     NAME,
                     ENUM,
                     UUID,

@@ -208,7 +208,7 @@ public final class StatementScans {
     public static boolean compareAlike(ColumnType left, ColumnType right) {
         ColumnType.Kind family = family(left.kind());
         return family == family(right.kind())
-                && family != ColumnType.Kind.OTHER
+                && (family != ColumnType.Kind.OTHER || (left.equals(right) && left.isPadded()))
                 && left.scale() == right.scale()
                 && left.isLong() == right.isLong();
     }

@@ -58,6 +58,11 @@ public record ColumnType(Kind kind, int precision, int scale, String sourceName)
         return new ColumnType(Kind.OTHER, 0, 0, sourceName);
     }
 
+    /** Whether it is a {@code char(n)}, whose values are equal just if their stored forms are. */
+    public boolean isPadded() {
+        return sourceName.startsWith("character(") && sourceName.endsWith(")");
+    }
+
     /** Whether values are longs rather than bytes. */
     public boolean isLong() {
         return switch (kind) {
