@@ -62,6 +62,19 @@ class SliceModelTest {
                         "1 slice by id");
     }
 
+    @Test
+    void aTenantsRowsWithThoseOfNoTenantAgreeWithTheModel() {
+        Set<String> ways = new TreeSet<>();
+        for (long seed = Long.getLong("firstSeed", 0), end = seed + Long.getLong("seeds", 3); seed < end; seed++) {
+            var run = new Run(seed, new SeededEnvironment(seed), 120, 45);
+            run.readsSharedRows = true;
+            assertThatCode(() -> run.play(70)).as("seed %d", seed).doesNotThrowAnyException();
+            ways.addAll(run.ways);
+        }
+        assertThat(ways)
+                .contains("1 covering index on owner, kept as a slice", "2 covering index on owner, kept as a slice");
+    }
+
     /** The largest tenant fills several chunks. */
     @Test
     void largeTenantsAgreeWithTheModel() {
@@ -120,6 +133,7 @@ class SliceModelTest {
         private final int orders;
         private final List<Snapshot> held = new ArrayList<>();
         private Consumer<TenantStatement> reader = statement -> ways.addAll(statement.check());
+        private boolean readsSharedRows;
         private MirrorFollower node;
 
         Run(long seed, Environment environment, int orders, int tenants) {
@@ -227,7 +241,7 @@ class SliceModelTest {
                             table.id(),
                             written.model.rows(table, snapshot.position().value())));
             for (int i = 0; i < (orders > 1000 ? 5 : 16) && !rows.isEmpty(); i++) {
-                TenantStatement statement = TenantStatement.draw(random, tables, snapshot, rows);
+                TenantStatement statement = TenantStatement.draw(random, tables, snapshot, rows, readsSharedRows);
                 reader.accept(statement);
                 if (i == 0) {
                     statement.checkPlainScans(plain);

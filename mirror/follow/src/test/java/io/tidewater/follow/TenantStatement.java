@@ -39,9 +39,16 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
     /** A scan yields each of the required rows once, and may add any others that pass its filter. */
     record Expected(Set<List<Value>> required, Set<List<Value>> passing) {}
 
-    /** @param rows of each table at the snapshot's position */
+    /**
+     * @param rows of each table at the snapshot's position
+     * @param shared whether it also reads some of the orders of no tenant
+     */
     static TenantStatement draw(
-            Random random, TenantTables tables, Snapshot snapshot, Map<Integer, List<Model.Event>> rows) {
+            Random random,
+            TenantTables tables,
+            Snapshot snapshot,
+            Map<Integer, List<Model.Event>> rows,
+            boolean shared) {
         var statement = new TenantStatement(snapshot, new ArrayList<>(), new ArrayList<>());
         List<List<Model.Event>> joined = new ArrayList<>();
         Map<Integer, Integer> places = new HashMap<>();
@@ -50,8 +57,11 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
             if (parent != null && (!places.containsKey(parent.tableId()) || random.nextInt(3) == 0)) {
                 continue;
             }
-            Filter filter = Filter.and(
+            Filter own = Filter.and(
                     parent == null ? search(random, tables, table) : Filter.TRUE, condition(random, tables, table));
+            Filter filter = shared && parent == null
+                    ? Filter.or(own, Filter.and(new Filter.IsNull(OWNER), condition(random, tables, table)))
+                    : own;
             List<Column> output = table.columns().stream()
                     .filter(column -> table.keyColumnIds().contains(column.id()) || random.nextInt(3) == 0)
                     .toList();

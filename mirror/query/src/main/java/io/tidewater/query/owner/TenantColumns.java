@@ -180,6 +180,8 @@ final class TenantColumns {
                 && !in.values().isEmpty()
                 && in.values().size() <= MOST_VALUES) {
             searches.add(new Search(new ColumnId(table, in.columnId()), in.values()));
+        } else {
+            Filter.listBesideNull(filter).ifPresent(list -> addSearches(table, list, searches));
         }
     }
 }

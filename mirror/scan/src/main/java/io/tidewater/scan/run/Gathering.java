@@ -10,6 +10,7 @@ import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.chunk.ChunkWriter;
+import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.index.IndexReader;
@@ -32,6 +33,7 @@ import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.vector.RowBlock;
@@ -77,14 +79,20 @@ public final class Gathering {
      *
      * @param index on the condition's column; a child table's only if the condition lists its values
      * @param parents whose keys those are, if that is known. It spares most searches of links.
-     * @param filter implies the condition
+     * @param filter implies the condition, if there is an index
      */
     public record Sought(
             @Nullable TableIndex index,
             Predicate.Within condition,
             @Nullable Parents parents,
             Predicate filter,
-            ChunkLayout layout) {}
+            ChunkLayout layout) {
+        /** No run has anything to give. */
+        public static Sought withoutIndex(Predicate.OnColumn filter, ChunkLayout layout) {
+            ValueSet none = ValueSet.of(ValueOrder.of(filter.column().type()), List.of());
+            return new Sought(null, new Predicate.Within(filter.column(), none), null, filter, layout);
+        }
+    }
 
     private static final class OverLimit extends RuntimeException {
         private static final long serialVersionUID = 1;

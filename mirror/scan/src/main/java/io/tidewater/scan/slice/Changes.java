@@ -1,15 +1,13 @@
 package io.tidewater.scan.slice;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.primitives.ImmutableLongArray;
 import io.tidewater.base.Work;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkWriter;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
-import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Part;
+import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.view.Group;
 import io.tidewater.table.key.KeyIntersection;
 import io.tidewater.table.key.Keys;
@@ -91,7 +89,7 @@ record Changes(
     List<Chunk> rows(Column column, SliceValues values, ChunkWriter out, int firstGroup, long batch) {
         int endGroup = groupsThrough(batch);
         var meeting = new BitSet();
-        ValueSet sought = values.search(requireNonNull(indexOn(column)), firstGroup, endGroup, meeting);
+        Predicate sought = values.search(this, column, firstGroup, endGroup, meeting);
         if (sought == null) {
             return List.of();
         }
@@ -105,7 +103,7 @@ record Changes(
             Group group = groups.get(i);
             Work.step(group.rows());
             Selection selection = Selection.all(group.rows());
-            group.retain(column, sought, selection);
+            sought.retain(group, selection);
             out.add(group, lastOfTheirKeys(i, selection.rows(), endGroup), _ -> group.recency());
         }
         return out.take();

@@ -23,6 +23,7 @@ import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -78,7 +79,9 @@ final class KeptSlice {
     private record Proof(KeptSlice outer, Containment containment) {}
 
     private final SearchedColumn searched;
-    private final Value tenant;
+    /** Empty for the rows that have none, and their children. */
+    private final Optional<Value> tenant;
+
     private final @Nullable Parent parent;
     private final BoundedCache.Slot<Weight> slot;
     private final Turn turn = new Turn();
@@ -98,7 +101,7 @@ final class KeptSlice {
     private int roundsSinceOlderRead = 1;
     private boolean readAgain;
 
-    KeptSlice(SearchedColumn searched, Value tenant, @Nullable Parent parent) {
+    KeptSlice(SearchedColumn searched, Optional<Value> tenant, @Nullable Parent parent) {
         this.searched = searched;
         this.tenant = tenant;
         this.parent = parent;
@@ -111,8 +114,12 @@ final class KeptSlice {
                 : new Descent(searched, parent.slice.descent(), parent.column.id());
     }
 
+    boolean hasTenant() {
+        return tenant.isPresent();
+    }
+
     Value tenant() {
-        return tenant;
+        return tenant.orElseThrow();
     }
 
     void noteWanted() {
@@ -404,7 +411,7 @@ final class KeptSlice {
         if (slice != null) {
             allowance = FIRST_ALLOWANCE;
             caches().slices().noteLoaded();
-            if (above == null) {
+            if (above == null && hasTenant()) {
                 searched.noteLoaded(slice.rows());
             }
         } else if (!onlySmall) {
@@ -417,7 +424,9 @@ final class KeptSlice {
     private boolean mayFit(TableParts parts, ChunkLayout layout, Gathering.Limit limit) {
         TableIndex index = requireNonNull(searched.index(parts, layout.ids()));
         try {
-            return !index.definition().isChild() || limit.admits(searched.pagesFilledBy(parts, index, tenant), layout);
+            return !index.definition().isChild()
+                    || !hasTenant()
+                    || limit.admits(searched.pagesFilledBy(parts, index, tenant()), layout);
         } catch (IndexReader.Damaged _) {
             // The load will meet that too, and ask for the repair.
             return true;
@@ -427,16 +436,20 @@ final class KeptSlice {
     private @Nullable Slice load(SliceMaker maker, ChunkLayout layout, @Nullable Slice above) {
         if (parent == null) {
             ColumnType type = searched.column().type();
-            return maker.load(layout, SliceValues.of(ColumnVector.repeat(type, tenant, 1), ValueOrder.of(type)), null);
+            return hasTenant()
+                    ? maker.load(
+                            layout, SliceValues.of(ColumnVector.repeat(type, tenant(), 1), ValueOrder.of(type)), null)
+                    : maker.loadNulls(layout);
         }
         SliceValues.OfParents values = valuesOf(requireNonNull(above));
         SearchedColumn top = parent.slice.searched;
         return maker.load(
                 layout,
                 values,
-                parent.slice.parent != null
+                parent.slice.parent != null || !hasTenant()
                         ? null
-                        : Parents.of(top.table().schema(), parent.column, top.column(), tenant, values::writtenAfter));
+                        : Parents.of(
+                                top.table().schema(), parent.column, top.column(), tenant(), values::writtenAfter));
     }
 
     private SliceValues.OfParents valuesOf(Slice above) {

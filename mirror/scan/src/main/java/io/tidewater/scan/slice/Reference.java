@@ -29,6 +29,9 @@ final class Reference {
     /** The term that names its tenants, and about how many rows they have. */
     Filter.@Nullable In search;
 
+    /** Whether it has the rows of no tenant too. The search then stands for a term that is still to be tested. */
+    boolean orNull;
+
     long searchRows = Long.MAX_VALUE;
 
     List<Value> tenants = List.of();

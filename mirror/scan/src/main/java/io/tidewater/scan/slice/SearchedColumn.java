@@ -41,7 +41,7 @@ final class SearchedColumn {
     private final TableSlices table;
     private final Column column;
     private final boolean leadsKey;
-    private final Map<Value, KeptSlice> tenants = new ConcurrentHashMap<>();
+    private final Map<Optional<Value>, KeptSlice> tenants = new ConcurrentHashMap<>();
     /** A byte of the hash of each value that was lately searched for and had no slice. */
     private final byte[] seen = new byte[REMEMBERED_VALUES];
     /** How often searches have had a window on each column, by its id. */
@@ -93,15 +93,24 @@ final class SearchedColumn {
 
     @Nullable
     KeptSlice ifKept(Value tenant) {
-        return tenants.get(tenant);
+        return tenants.get(Optional.of(tenant));
     }
 
     KeptSlice of(Value tenant) {
+        return of(Optional.of(tenant));
+    }
+
+    /** For the rows in which the column is null. */
+    KeptSlice ofNobody() {
+        return of(Optional.empty());
+    }
+
+    private KeptSlice of(Optional<Value> tenant) {
         KeptSlice kept = tenants.get(tenant);
         return kept != null ? kept : tenants.computeIfAbsent(tenant, _ -> new KeptSlice(this, tenant, null));
     }
 
-    void forget(Value tenant, KeptSlice slice) {
+    void forget(Optional<Value> tenant, KeptSlice slice) {
         tenants.remove(tenant, slice);
     }
 

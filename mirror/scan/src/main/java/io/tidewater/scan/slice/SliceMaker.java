@@ -34,7 +34,7 @@ final class SliceMaker {
     /** How a slice holds its rows. Only in a tenant's own does a row's age say whether an earlier slice had it. */
     private record Rows(ChunkLayout layout, boolean dated) {
         Rows(ChunkLayout layout, SliceValues values) {
-            this(layout, values instanceof SliceValues.Listed);
+            this(layout, !(values instanceof SliceValues.OfParents));
         }
     }
 
@@ -86,6 +86,17 @@ final class SliceMaker {
                         layout, changed(older, values, rows, 0), values, all, tables, origin.map(String::intern));
     }
 
+    /** The same for the rows in which the column is null. Runs lack them, but statistics rule out the row groups that have none. */
+    @Nullable
+    Slice loadNulls(ChunkLayout layout) {
+        var values = new SliceValues.Null();
+        var rows = new Rows(layout, values);
+        var sought = Gathering.Sought.withoutIndex(new Predicate.IsNull(column), layout);
+        var gathering = new Gathering(parts, caches, reading, sought, changes.afterPosition());
+        List<Chunk> older = scansTooMuch(gathering.rest(), null) ? null : gathering.read(limit, rows.dated);
+        return older == null ? null : Slice.loaded(layout, changed(older, values, rows, 0), values, 1, tables, origin);
+    }
+
     /**
      * Null if it passes the limit.
      *
@@ -129,16 +140,19 @@ final class SliceMaker {
     private @Nullable List<Chunk> gather(
             Predicate.Within condition, Rows rows, @Nullable TableIndex index, @Nullable Parents parents) {
         Gathering gathering = gathering(condition, rows, index, parents);
-        Split rest = gathering.rest();
-        long scanned = Math.min(rest.rows(), (long) Estimates.keysAskedFor(rest) * ParquetWriter.ROW_GROUP_ROWS);
-        if (scanned > Math.min(SCANNED_PER_GATHERED * limit.rows(), MOST_SCANNED)
-                || (AwaitedIndexes.readsHistory(rest, parts, caches)
-                        && (index != null || AwaitedIndexes.isComing(column.id(), true, parts, caches)))) {
+        if (scansTooMuch(gathering.rest(), index)) {
             return null;
         }
         origin = gathering.describe();
         List<Chunk> chunks = gathering.read(limit, rows.dated);
         return gathering.foundIndexDamaged() ? gather(condition, rows, null, null) : chunks;
+    }
+
+    private boolean scansTooMuch(Split rest, @Nullable TableIndex index) {
+        long scanned = Math.min(rest.rows(), (long) Estimates.keysAskedFor(rest) * ParquetWriter.ROW_GROUP_ROWS);
+        return scanned > Math.min(SCANNED_PER_GATHERED * limit.rows(), MOST_SCANNED)
+                || (AwaitedIndexes.readsHistory(rest, parts, caches)
+                        && (index != null || AwaitedIndexes.isComing(column.id(), true, parts, caches)));
     }
 
     private Gathering gathering(

@@ -128,19 +128,25 @@ public final class SliceScans {
 
         for (Filter term : reference.terms) {
             if (term instanceof Filter.In in) {
-                consider(reference, in);
+                consider(reference, in, false);
+            } else if (term instanceof Filter.Or) {
+                Filter.listBesideNull(term).ifPresent(list -> consider(reference, list, true));
             }
         }
         return reference;
     }
 
-    private static void consider(Reference reference, Filter.In search) {
+    private static void consider(Reference reference, Filter.In search, boolean orNull) {
         SearchedColumn column = search.values().isEmpty() || search.values().size() > MOST_TENANTS
                 ? null
                 : reference.table.by(search.columnId());
         long rows = column == null ? Long.MAX_VALUE : expectedRows(column, search.values(), reference.parts);
+        if (orNull && rows != Long.MAX_VALUE) {
+            rows += 1 + Math.max(0, requireNonNull(column).ofNobody().rows());
+        }
         if (rows < reference.searchRows) {
             reference.search = search;
+            reference.orNull = orNull;
             reference.searchRows = rows;
         }
     }
@@ -288,7 +294,7 @@ public final class SliceScans {
                 if (column != null && column.namesTenants(other.parts)) {
                     Column from = source.parts.table().column(join.otherColumnId());
                     if (StatementScans.compareAlike(from.type(), column.column().type())) {
-                        consider(other, new Filter.In(join.columnId(), scan.distinctValues(from)));
+                        consider(other, new Filter.In(join.columnId(), scan.distinctValues(from)), false);
                     }
                 }
             }
@@ -299,15 +305,19 @@ public final class SliceScans {
         SearchedColumn column = requireNonNull(reference.table.by(search.columnId()));
         reference.noteSearch(column);
         reference.tenants = search.values();
+        LongSupplier expectedRows = () -> reference.hasKeyRange() ? Long.MAX_VALUE : 0;
         for (Value tenant : search.values().size() == 1 ? search.values() : ImmutableSet.copyOf(search.values())) {
             KeptSlice place = column.of(tenant);
-            add(
-                    reference,
-                    place,
-                    readTenant(place, reference.needed, () -> reference.hasKeyRange() ? Long.MAX_VALUE : 0));
+            add(reference, place, readTenant(place, reference.needed, expectedRows));
+        }
+        if (reference.orNull) {
+            KeptSlice place = column.ofNobody();
+            add(reference, place, readTenant(place, reference.needed, expectedRows));
         }
         if (reference.slices.size() == reference.places.size() && reference.isServed()) {
-            reference.terms.removeIf(search::equals);
+            if (!reference.orNull) {
+                reference.terms.removeIf(search::equals);
+            }
             ChunkScan scan = scanOf(reference, column, Predicate.All.TRUE);
             TopN topN = reference.request.topN();
             reference.scan = topN == null ? scan : scan.best(topN, reference.column(topN.columnId()));

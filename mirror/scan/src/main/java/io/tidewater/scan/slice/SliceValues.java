@@ -1,10 +1,14 @@
 package io.tidewater.scan.slice;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.base.Work;
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.column.Verdict;
+import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.ColumnVector;
@@ -18,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The values for which a slice holds all rows. */
 sealed interface SliceValues {
-    /** Marks the groups of a range that may hold any of its values, and returns those values, or null if there are none. */
+    /** Marks the groups of a range that may hold any of its values, and returns a test for those, or null if there are none. */
     @Nullable
-    ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups);
+    Predicate search(Changes changes, Column column, int firstGroup, int endGroup, BitSet groups);
 
     /** Without nulls. A value may come more than once. */
     List<ColumnVector> vectors();
@@ -29,16 +33,35 @@ sealed interface SliceValues {
         return new Listed(values, DecodedColumn.forOneUse(values, order).hashes());
     }
 
-    private static @Nullable ValueSet setOf(List<ColumnVector> found, Column column) {
-        return found.isEmpty() ? null : ValueSet.ofVectors(ValueOrder.of(column.type()), found);
+    private static @Nullable Predicate anyOf(List<ColumnVector> found, Column column) {
+        return found.isEmpty()
+                ? null
+                : new Predicate.Within(column, ValueSet.ofVectors(ValueOrder.of(column.type()), found));
+    }
+
+    /** No tenant, as for the rows that all tenants share. */
+    record Null() implements SliceValues {
+        @Override
+        public Predicate search(Changes changes, Column column, int firstGroup, int endGroup, BitSet groups) {
+            var isNull = new Predicate.IsNull(column);
+            for (int group = firstGroup; group < endGroup; group++) {
+                groups.set(group, isNull.verdict(changes.groups().get(group)) != Verdict.NONE);
+            }
+            return isNull;
+        }
+
+        @Override
+        public List<ColumnVector> vectors() {
+            return List.of();
+        }
     }
 
     /** A tenant, or some parents' values. */
     record Listed(ColumnVector values, int[] hashes) implements SliceValues {
         @Override
-        public @Nullable ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups) {
-            int[] places = index.search(hashes, firstGroup, endGroup, groups);
-            return setOf(places.length == 0 ? List.of() : List.of(values.take(places)), index.column());
+        public @Nullable Predicate search(Changes changes, Column column, int firstGroup, int endGroup, BitSet groups) {
+            int[] places = requireNonNull(changes.indexOn(column)).search(hashes, firstGroup, endGroup, groups);
+            return anyOf(places.length == 0 ? List.of() : List.of(values.take(places)), column);
         }
 
         @Override
@@ -50,8 +73,10 @@ sealed interface SliceValues {
     /** Those of a column in the live rows of the parent's slice, whose chunks it shares. Only their hashes need be in memory. */
     record OfParents(List<Chunk> chunks, Column column) implements SliceValues {
         @Override
-        public @Nullable ValueSet search(GroupIndex index, int firstGroup, int endGroup, BitSet groups) {
-            return setOf(among(hashes -> index.search(hashes, firstGroup, endGroup, groups)), column);
+        public @Nullable Predicate search(
+                Changes changes, Column referring, int firstGroup, int endGroup, BitSet groups) {
+            GroupIndex index = requireNonNull(changes.indexOn(referring));
+            return anyOf(among(hashes -> index.search(hashes, firstGroup, endGroup, groups)), referring);
         }
 
         @Override

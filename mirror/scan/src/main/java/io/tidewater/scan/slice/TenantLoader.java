@@ -58,7 +58,7 @@ final class TenantLoader implements Tenants {
     @Override
     public List<Value> held() {
         return named.slices().stream()
-                .filter(kept -> kept.rows() >= 0)
+                .filter(kept -> kept.rows() >= 0 && kept.hasTenant())
                 .map(KeptSlice::tenant)
                 .toList();
     }
