@@ -13,6 +13,7 @@ import java.util.function.Function;
 /**
  * A query in the engine's dialect. It is immutable, and depends on its {@link Translator.Request} alone.
  *
+ * @param analyzed the plan before its rewrites, if it hides rows and is no derived one. Otherwise it is the next.
  * @param plan what the SQL was written from
  * @param narrowed the same plan, with the conditions that its scans test moved into them
  * @param guarded the relations that its reader needs grants on, which leaves out most that only a view reads
@@ -21,6 +22,7 @@ import java.util.function.Function;
  * @param isVolatile whether two runs on the same rows with the same binding may differ
  */
 public record Translation(
+        Plan.Select analyzed,
         Plan.Select plan,
         Plan.Select narrowed,
         String sql,

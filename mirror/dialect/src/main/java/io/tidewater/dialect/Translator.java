@@ -89,13 +89,16 @@ public final class Translator {
                     literals,
                     request.conventions(),
                     request.catalog());
+            boolean hidesRows = !Barrier.allIn(query.plan()).isEmpty();
+            Plan.Select plan = Rewrites.apply(query.plan());
             return write(
-                    Rewrites.apply(query.plan()),
+                    hidesRows ? query.plan() : plan,
+                    plan,
                     query.parameterTypes(),
                     query.columns(),
                     query.guarded(),
                     query.hideable(),
-                    !Barrier.allIn(query.plan()).isEmpty(),
+                    hidesRows,
                     query.accessBasis(),
                     request.catalog()::appliesFilters,
                     0);
@@ -155,6 +158,7 @@ public final class Translator {
     public static Translation derived(Translation from, Plan.Select plan, Predicate<Relation.Table> appliesFilters) {
         return write(
                 plan,
+                plan,
                 from.parameterTypes(),
                 from.columns(),
                 from.guarded(),
@@ -175,6 +179,7 @@ public final class Translator {
         return Prefixes.isTooShort(failure)
                 ? Optional.of(write(
                         from.plan(),
+                        from.plan(),
                         from.parameterTypes(),
                         from.columns(),
                         from.guarded(),
@@ -187,6 +192,7 @@ public final class Translator {
     }
 
     private static Translation write(
+            Plan.Select analyzed,
             Plan.Select plan,
             List<SqlType> parameterTypes,
             List<ResultColumn> columns,
@@ -211,6 +217,7 @@ public final class Translator {
         List<Expr> parameters = written.parameters();
         SourceIds.keepApartFromCatalog(plan, scanPlans);
         return new Translation(
+                analyzed,
                 plan,
                 narrowed,
                 written.sql(),

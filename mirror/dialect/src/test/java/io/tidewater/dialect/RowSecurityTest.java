@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.rewrite.Decision;
+import io.tidewater.dialect.rewrite.Rewrites;
+import io.tidewater.dialect.rewrite.TenantList;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.testkit.Slow;
@@ -134,6 +137,63 @@ class RowSecurityTest {
 
         assertThat(alice.translate(query).sql()).isEqualTo(unsecured);
         assertSame(alice, query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s OR EXISTS (SELECT FROM plain WHERE owner = current_user AND n > 99)",
+                "(SELECT code FROM plain WHERE id = 1) = 'admin' OR %s OR current_user IN (SELECT code FROM plain)",
+                "current_user = 'boss' OR %s",
+                "(n > 0 AND current_user IN (SELECT code FROM plain)) OR %s",
+                "CASE WHEN current_user = 'boss' THEN true ELSE %s END",
+                "org = CASE WHEN current_user = 'boss' THEN 1 ELSE (SELECT min(org) FROM members) END"
+            })
+    void onceItsDecisionsAreMadeAPolicyNarrowsTheScan(String policy) throws SQLException {
+        Translation whole = under(Map.of("orders", policy.formatted("org IN (SELECT org FROM members)")))
+                .translate("SELECT sum(n) FROM orders");
+
+        Plan.Select plan = whole.analyzed();
+        while (Decision.firstIn(plan).isPresent()) {
+            plan = Decision.firstIn(plan).orElseThrow().given(false);
+        }
+
+        assertThat(scanOf("orders", whole).semiJoins()).isEmpty();
+        assertThat(scanOf("orders", Translator.derived(whole, Rewrites.apply(plan), _ -> true))
+                        .semiJoins())
+                .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n IN (SELECT n FROM plain)",
+                "EXISTS (SELECT FROM plain WHERE id = orders.n)",
+                "random() < (SELECT 0.5 FROM plain LIMIT 1)",
+                "NOT (n > 0 AND (SELECT true FROM plain LIMIT 1))"
+            })
+    void whatCanDifferBetweenRowsOrWhereUnknownIsNotFalseIsNoDecision(String other) throws SQLException {
+        Translation whole = under(Map.of("orders", BY_ORG + " OR " + other)).translate("TABLE orders");
+
+        assertThat(Decision.firstIn(whole.analyzed())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "org IN (SELECT org FROM members)",
+                "EXISTS (SELECT FROM members m WHERE m.org = orders.org)",
+                "org = (SELECT min(org) FROM members)",
+                "org = ANY (ARRAY(SELECT org FROM members))"
+            })
+    void onceItsTenantsAreListedAPolicyIsTestedByTheScanAlone(String member) throws SQLException {
+        String query = "SELECT count(*) FROM orders WHERE 100 / (n + 1) > 9";
+        Translation whole = under(Map.of("orders", "org IS NULL OR " + member)).translate(query);
+
+        Plan.Select listed = TenantList.firstIn(whole.analyzed()).orElseThrow().given(1);
+
+        assertThat(Translator.derived(whole, Rewrites.apply(listed), _ -> true).sql())
+                .isEqualTo(under(Map.of()).translate(query).sql());
     }
 
     @Test

@@ -114,7 +114,12 @@ final class BoundQuery {
 
     /** The same run, of a plan that was made from this one's. */
     BoundQuery with(QueryPlan derived) {
-        return new BoundQuery(derived, scope, execution, running);
+        return with(derived, execution);
+    }
+
+    /** @param knowing its own, with more values */
+    BoundQuery with(QueryPlan derived, Execution knowing) {
+        return new BoundQuery(derived, scope, knowing, running);
     }
 
     /** The same for the rest of a spread query, which reads its parts' rows as a table. */

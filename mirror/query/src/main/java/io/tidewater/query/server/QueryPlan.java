@@ -10,6 +10,7 @@ import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.pushdown.ScanUses;
+import io.tidewater.dialect.rewrite.Rewrites;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.duckdb.DuckQuery;
 import io.tidewater.executor.expression.EarlyCondition;
@@ -63,6 +64,7 @@ final class QueryPlan {
     private final List<Function<Rights, Optional<PgException>>> rules;
 
     private final Supplier<Optional<CompiledQuery>> compiled = Suppliers.memoize(this::compile);
+    private final Supplier<Optional<Preliminaries>> preliminaries = Suppliers.memoize(() -> Preliminaries.of(this));
     private final RunSizes sizes;
     private final Supplier<ScanUses> uses =
             Suppliers.memoize(() -> new ScanUses(translation().narrowed()));
@@ -102,6 +104,11 @@ final class QueryPlan {
                 namespace,
                 Translator.derived(translation, select, table -> namespace.mirrored(table) != null),
                 new RunSizes());
+    }
+
+    /** The same, for one that was made from its {@linkplain Translation#analyzed analyzed} plan. */
+    QueryPlan rewritten(Plan.Select select) {
+        return derived(Rewrites.apply(select));
     }
 
     /** See {@link Translator#again}. */
@@ -165,6 +172,10 @@ final class QueryPlan {
             partForDuckDb = Optional.ofNullable(e.getMessage());
             return Optional.empty();
         }
+    }
+
+    Optional<Preliminaries> preliminaries() {
+        return preliminaries.get();
     }
 
     RunSizes sizes() {

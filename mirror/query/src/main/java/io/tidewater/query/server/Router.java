@@ -95,8 +95,16 @@ final class Router {
 
     Answer answer(BoundQuery query) {
         maintained.noteQuery();
-        BoundQuery settled = FeedBounds.settle(query, this::answerByScans);
+        BoundQuery settled = settled(query);
         return answer(settled, route(settled));
+    }
+
+    /** Computes first the few values that decide what its scans read. */
+    private BoundQuery settled(BoundQuery query) {
+        return query.plan()
+                .preliminaries()
+                .map(first -> first.settle(query, question -> answer(question, route(question))))
+                .orElseGet(() -> FeedBounds.settle(query, this::answerByScans));
     }
 
     private Answer answer(BoundQuery query, Route route) {
@@ -113,7 +121,7 @@ final class Router {
 
     /** For EXPLAIN ANALYZE, which counts what the scans do, whatever the query's route. */
     Answer answerByScans(BoundQuery query) {
-        BoundQuery settled = FeedBounds.settle(query, this::answerByScans);
+        BoundQuery settled = settled(query);
         return JavaRuns.compiled(settled)
                 .map(compiled -> inEither(settled, compiled, false))
                 .orElseGet(() -> byScans(settled, () -> null, false));
