@@ -101,6 +101,10 @@ final class DefinerArguments extends PlanMapper {
                 && parts.getFirst().children().equals(List.of(Core.isNull(parts.getLast())));
     }
 
+    static boolean canFailOnRows(Expr value) {
+        return canFail(new DefinerArguments().one(value));
+    }
+
     static boolean canFail(Expr argument) {
         return canFail(argument, false);
     }

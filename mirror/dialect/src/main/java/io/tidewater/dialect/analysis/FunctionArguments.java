@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.syntax.Procedure;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -11,8 +12,10 @@ import java.util.Optional;
  * What the parameters of one of the source's functions stand for in its body.
  *
  * @param function the name that may qualify theirs
+ * @param variables of a body in PL/pgSQL, which hide parameters
  */
-record FunctionArguments(String function, List<NamedValue> values) {
+record FunctionArguments(
+        String function, List<NamedValue> values, List<NamedValue> variables, Procedure.Precedence precedence) {
     /** Counted from 0. */
     Expr at(int index) {
         if (index < 0 || index >= values.size()) {
@@ -21,9 +24,25 @@ record FunctionArguments(String function, List<NamedValue> values) {
         return values.get(index).value();
     }
 
-    /** By a name of the form {@code [function.]parameter[.field]}. */
-    Optional<NamedValue> find(List<String> parts) {
-        return (parts.size() > 1 && parts.getFirst().equals(function)
+    /** What a name means, given the column that has it, if any does. */
+    Optional<NamedValue> resolve(List<String> parts, Optional<NamedValue> column) {
+        if (column.isPresent() && precedence == Procedure.Precedence.USE_COLUMN) {
+            return column;
+        }
+        Optional<NamedValue> own = find(parts);
+        if (column.isPresent() && own.isPresent() && precedence == Procedure.Precedence.ERROR) {
+            throw new PgException(
+                    SqlState.AMBIGUOUS_COLUMN, "column reference \"" + String.join(".", parts) + "\" is ambiguous");
+        }
+        return own.or(() -> column);
+    }
+
+    /** By a name of the form {@code variable} or {@code [function.]parameter[.field]}. */
+    private Optional<NamedValue> find(List<String> parts) {
+        if (parts.size() == 1) {
+            return FromNamespace.find(variables, parts.getFirst()).or(() -> unqualified(parts));
+        }
+        return (parts.getFirst().equals(function)
                         ? unqualified(parts.subList(1, parts.size()))
                         : Optional.<NamedValue>empty())
                 .or(() -> unqualified(parts));

@@ -15,10 +15,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Enters the bodies of the source's functions: under their own names, search paths and roles. */
 final class FunctionBodies {
@@ -65,9 +67,9 @@ final class FunctionBodies {
 
     /** @throws PgException unless the caller may call it, and its declaration leaves hope of inlining it */
     SourceFunction.Body callable(SourceFunction function) {
-        if (function.obstacle().isPresent()) {
-            throw FunctionCatalog.refusal(function, function.obstacle().get());
-        }
+        obstacle(function).ifPresent(reason -> {
+            throw FunctionCatalog.refusal(function, reason);
+        });
         analysis.catalog.requireExecute(function.oid(), function.name(), analysis.readers.caller());
         SourceFunction.Body body = function.body().orElseThrow(() -> FunctionCatalog.outdated(function));
         SourceFunction.Sql sql = function.sql().orElseThrow();
@@ -85,6 +87,19 @@ final class FunctionBodies {
         return body;
     }
 
+    /** The companion runs PL/pgSQL itself, with its loops and its order of errors. Only a policy cannot turn to it. */
+    private Optional<String> obstacle(SourceFunction function) {
+        if (!function.isInPlPgSql() || !analysis.policies.areOpen()) {
+            return function.obstacle();
+        }
+        return Stream.concat(
+                        function.sql().map(SourceFunction.Sql::result).stream(),
+                        function.signature().parameters().stream().map(SourceFunction.Parameter::type))
+                .filter(SourceFunction.Type::domain)
+                .findAny()
+                .map(_ -> "it is written in plpgsql, and takes or returns a domain");
+    }
+
     /** The caller computes it. */
     Expr defaultOf(SourceFunction function, SourceFunction.Body body, int parameter) {
         String sql = body.defaults().get(parameter - function.signature().required());
@@ -97,8 +112,16 @@ final class FunctionBodies {
                         () -> analysis.expressions(Scope.TOP).analyze(Parser.vettedExpression(sql))));
     }
 
+    <T> T analyze(Invocation call, Function<Query, T> ofQuery, Function<ProcedureInliner, T> ofProcedure) {
+        return enter(
+                call,
+                text -> call.isProcedural()
+                        ? ofProcedure.apply(new ProcedureInliner(analysis, call, Parser.procedure(text)))
+                        : ofQuery.apply(Parser.body(text, !call.body().quoted())));
+    }
+
     /** PostgreSQL may never run the body, so a constant in it that fails is left for the rows that come to it. */
-    <T> T analyze(Invocation call, Function<Query, T> analyzer) {
+    private <T> T enter(Invocation call, Function<String, T> analyzer) {
         SourceFunction function = call.function();
         SourceView.Definition definition = call.body().definition();
         String sql = definition.query().orElseThrow();
@@ -108,7 +131,7 @@ final class FunctionBodies {
             if (call.body().quoted()) {
                 ConventionRules.checkText(analysis.conventions, sql);
             }
-            return analyzer.apply(Parser.body(sql, !call.body().quoted()));
+            return analyzer.apply(sql);
         });
         Supplier<T> named = call.body().quoted()
                 ? () -> analysis.views.unbound(sql, body)

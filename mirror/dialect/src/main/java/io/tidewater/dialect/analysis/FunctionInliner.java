@@ -16,6 +16,7 @@ import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -84,7 +85,7 @@ final class FunctionInliner {
                         Strictness.of(
                                 analysis.functions,
                                 plain,
-                                analysis.bodies.analyze(plain, body -> single(plain, body))));
+                                analysis.bodies.analyze(plain, body -> single(plain, body), ProcedureInliner::value)));
         if (value.contains(
                 part -> part instanceof Expr.Subquery inner && inner.query().isVolatile())) {
             // The engine would not run it anew for each call.
@@ -168,7 +169,7 @@ final class FunctionInliner {
     }
 
     private Rows set(Invocation call) {
-        Rows rows = analysis.bodies.analyze(call, body -> declared(call, query(call, body)));
+        Rows rows = analysis.bodies.analyze(call, body -> declared(call, query(call, body)), ProcedureInliner::rows);
         List<Expr> present = Strictness.conditions(call);
         boolean hides = hidesRows(call);
         if (present.isEmpty() && !hides) {
@@ -195,15 +196,26 @@ final class FunctionInliner {
         if (bare.isPresent()) {
             return types.assign(bare.get(), call.columns().getFirst().type());
         }
-        Rows rows = asValues(call, declared(call, query(call, body)));
-        Expr value = rows.values().getFirst();
+        return firstValues(asValues(call, declared(call, query(call, body)))).getFirst();
+    }
+
+    /** Those of the first row, or nulls. */
+    List<Expr> firstValues(Rows rows) {
+        List<Expr> values = rows.values();
+        boolean hasSets = values.stream().anyMatch(Core::returnsSet);
         if (rows.select().equals(Plan.Select.of(Plan.Values.ONE_ROW, List.of(), List.of()))
-                && !value.contains(Aggregate.class::isInstance)
-                && !Core.returnsSet(value)) {
-            return value;
+                && values.stream().noneMatch(value -> value.contains(Aggregate.class::isInstance))
+                && !hasSets) {
+            return values;
+        } else if (values.size() > 1 && (hasSets || !isByKey(rows.project(values)))) {
+            // Subqueries that differ might not take the same row.
+            var row = new NamedValue("", Core.row(NamedValue.names(rows.columns()), values));
+            return Core.fields(firstValues(new Rows(rows.select(), List.of(row), rows.sequence())).getFirst());
         }
         Rows first = firstRow(rows);
-        return Expr.Subquery.of(Expr.Subquery.Form.SCALAR, first.project(first.values()));
+        return first.values().stream()
+                .<Expr>map(value -> Expr.Subquery.of(Expr.Subquery.Form.SCALAR, first.project(List.of(value))))
+                .toList();
     }
 
     private Rows query(Invocation call, Query body) {
@@ -220,7 +232,7 @@ final class FunctionInliner {
     }
 
     /** With the columns that the function declares. A body may give a row as its columns or as one value. */
-    private Rows declared(Invocation call, Rows rows) {
+    Rows declared(Invocation call, Rows rows) {
         List<NamedValue> given = rows.columns();
         if (call.returnsRows()
                 && given.size() == 1

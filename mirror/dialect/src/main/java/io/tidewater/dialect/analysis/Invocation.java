@@ -7,6 +7,7 @@ import io.tidewater.dialect.function.Polymorphism;
 import io.tidewater.dialect.function.SourceOverloads;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.syntax.Procedure;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
@@ -99,8 +100,16 @@ record Invocation(
         return new Invocation(function, sql, body, others, columns, returnsRows);
     }
 
-    /** In a quoted body every parameter has the collation of the call. The other form was given the default one for good. */
+    boolean isProcedural() {
+        return function.isInPlPgSql();
+    }
+
     Scope scope() {
+        return scope(List.of(), Procedure.Precedence.USE_COLUMN);
+    }
+
+    /** In a quoted body every parameter has the collation of the call. The other form was given the default one for good. */
+    Scope scope(List<NamedValue> variables, Procedure.Precedence precedence) {
         Derivation ofCall = Derivation.of(collatable()).asColumn();
         return Scope.ofBody(new FunctionArguments(
                 body.label(),
@@ -109,7 +118,9 @@ record Invocation(
                             return new NamedValue(
                                     parameter.name(), value.type().isCollatable() ? own.mark(value) : value);
                         })
-                        .toList()));
+                        .toList(),
+                variables,
+                precedence));
     }
 
     /** A result has the collation of the call, whatever the body gives it. */

@@ -170,13 +170,7 @@ final class QueryAnalyzer {
             return input(
                     new Plan.Combination(operator, combination.all(), fill(left, slots), fill(right, slots)), left);
         }
-        Input all = input(
-                new Plan.Combination(
-                        operator,
-                        true,
-                        fill(left.asArm(analysis.functions), slots),
-                        fill(right.asArm(analysis.functions), slots)),
-                left);
+        Input all = unionAll(left, right, slots);
         if (combination.all()) {
             return all;
         }
@@ -185,6 +179,20 @@ final class QueryAnalyzer {
                 .map(column -> column.with(distinct.rewrite(column.value())))
                 .toList();
         return new Input(distinct.plan(List.of()), FromNamespace.of("", columns));
+    }
+
+    Input unionAll(Rows left, Rows right) {
+        return unionAll(left, right, commonSlots(SetOperator.UNION.name(), List.of(left.values(), right.values())));
+    }
+
+    private Input unionAll(Rows left, Rows right, List<Slot> slots) {
+        return input(
+                new Plan.Combination(
+                        SetOperator.UNION,
+                        true,
+                        fill(left.asArm(analysis.functions), slots),
+                        fill(right.asArm(analysis.functions), slots)),
+                left);
     }
 
     /** INTERSECT or EXCEPT for types that the engine cannot compare: groups both sides' rows, and counts each side's. */

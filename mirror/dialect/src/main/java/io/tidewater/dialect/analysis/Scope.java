@@ -114,8 +114,8 @@ record Scope(
                             .or(() ->
                                     nearest(level -> level.table(last)).map(table -> new NamedValue(last, table.row())))
                     : findTable(qualifier).flatMap(table -> FromNamespace.find(table.columns(), last));
-            if (found.isEmpty() && given != null) {
-                found = given.find(name.parts());
+            if (given != null) {
+                found = given.resolve(name.parts(), found);
             }
             if (found.isEmpty() && !qualifier.isEmpty()) {
                 var _ = table(qualifier);

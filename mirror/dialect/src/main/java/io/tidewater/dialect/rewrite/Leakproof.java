@@ -64,7 +64,7 @@ public final class Leakproof {
         return holdsAtTop(value) && value.children().stream().allMatch(child -> holds(child, branches));
     }
 
-    static boolean branches(Expr value) {
+    public static boolean branches(Expr value) {
         return value instanceof Call call && call.operation().has(Operation.Trait.CONDITIONAL);
     }
 

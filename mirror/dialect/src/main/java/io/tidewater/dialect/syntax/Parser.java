@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** The state that the parts of the grammar share while they parse one statement. */
 public final class Parser {
     /** Keeps this and every later recursion over the tree far from the end of a thread's stack. */
-    private static final int MAX_DEPTH = 150;
+    static final int MAX_DEPTH = 150;
 
     final TokenCursor in;
     final QueryParser queries = new QueryParser(this);
@@ -48,9 +48,17 @@ public final class Parser {
 
     /** The query of a function in the language SQL. It is {@code vetted} as for {@link #vettedQuery}. */
     public static Query body(String sql, boolean vetted) {
-        // Splitting cuts long names, as it has in a client's statement.
-        String statements = Lexer.split(sql).stream().map(Lexer.Span::sql).collect(Collectors.joining(";"));
-        return new BodyParser(new Parser(statements, vetted)).body();
+        return new BodyParser(new Parser(withShortNames(sql), vetted)).body();
+    }
+
+    /** The body of a function in PL/pgSQL. */
+    public static Procedure procedure(String text) {
+        return new ProcedureParser(withShortNames(text)).procedure();
+    }
+
+    /** Splitting cuts long names, as it has in a client's statement. It drops a last semicolon too. */
+    private static String withShortNames(String sql) {
+        return Lexer.split(sql).stream().map(Lexer.Span::sql).collect(Collectors.joining(";"));
     }
 
     private static Query query(Parser parser) {

@@ -203,7 +203,7 @@ BEGIN
     treatment := NULL;
     IF FOUND THEN
       obstacle := @mirror@.function_obstacle(own.p, own.extension);
-      has_body := obstacle IS NULL OR (obstacle = 'it is written in plpgsql' AND NOT (own.p).prosecdef);
+      has_body := obstacle IS NULL OR obstacle = 'it is written in plpgsql';
       treatment := CASE WHEN NOT has_body THEN NULL WHEN body = 'unread' OR @mirror@.has_old_snapshot() THEN 'doubted'
         WHEN EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_proc'::regclass, target, 'pg_class'::regclass)) THEN body
         ELSE 'printed' END;

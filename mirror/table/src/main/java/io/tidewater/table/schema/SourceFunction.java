@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param stamp the transaction that wrote it
  * @param builtIns the signatures of PostgreSQL's functions of the same name
  * @param obstacle why the dialect cannot put its body in place of a call, if its declaration tells
- * @param sql present if there is no obstacle, or if it is in PL/pgSQL and runs as its caller
+ * @param sql present if there is no obstacle, or if it is in PL/pgSQL
  * @param body empty also from DDL that may have outdated it until it is described again
  * @param declaration what the catalog shows. It is empty while the function is doubted.
  */
@@ -34,6 +34,9 @@ public record SourceFunction(
         Optional<Body> body,
         Optional<Declaration> declaration) {
     public static final String TOPIC = "functions";
+
+    /** As {@code functions.sql} words it. */
+    private static final String IN_PLPGSQL = "it is written in plpgsql";
 
     /** How {@code functions.sql} begins that obstacle. */
     private static final String OF_EXTENSION = "it belongs to the extension ";
@@ -114,6 +117,11 @@ public record SourceFunction(
 
     public SourceFunction with(Optional<Body> other) {
         return new SourceFunction(oid, stamp, namespace, name, signature, builtIns, obstacle, sql, other, declaration);
+    }
+
+    /** Whether it is, and has its body mirrored. */
+    public boolean isInPlPgSql() {
+        return sql.isPresent() && obstacle.equals(Optional.of(IN_PLPGSQL));
     }
 
     public Optional<String> extension() {

@@ -4,8 +4,10 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static io.tidewater.testkit.tenants.TenantQueries.ask;
 import static io.tidewater.testkit.tenants.TenantQueries.essence;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.QueryExecutor;
@@ -51,7 +53,7 @@ class RowSecurityIT {
     private static Connection pool;
 
     @BeforeAll
-    static void up() throws SQLException {
+    static void up() throws SQLException, IOException {
         postgres = TestPostgres.start(18, "jit = off");
         source = postgres.connect("postgres");
         update(source, String.join(";", TenantSchema.ROLES, TenantSchema.TABLES, TenantSchema.FUNCTIONS));
@@ -68,7 +70,11 @@ class RowSecurityIT {
                 CREATE POLICY own ON items USING (EXISTS (SELECT FROM sales s WHERE s.id = sale));
                 CREATE FUNCTION first_sale() RETURNS int STABLE SECURITY DEFINER RETURN (SELECT min(id) FROM sales WHERE id > 1 AND txt ~ '7');
                 CREATE FUNCTION is_shown(wanted int) RETURNS bool STABLE SECURITY DEFINER RETURN EXISTS (SELECT FROM sales WHERE id = wanted AND txt ~ '7');
-                GRANT SELECT ON sales, items, many TO alice; ANALYZE""");
+                CREATE TABLE parcels AS TABLE sales; ALTER TABLE parcels ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON parcels USING (shop IN (SELECT shop FROM sales));
+                CREATE POLICY support ON parcels USING ((SELECT nullif(id, 3) = 2 FROM plain WHERE id = current_setting('app.shop')::int));
+                GRANT SELECT ON sales, items, many, parcels TO alice; ANALYZE""");
+        update(source, Resources.toString(Resources.getResource(RowSecurityIT.class, "policy-forms.sql"), UTF_8));
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"), "companion.programs=off");
         cluster.awaitPostgres();
         URI url = URI.create(cluster.run("user add pool", "--as-source")
@@ -159,6 +165,63 @@ class RowSecurityIT {
         QueryExecutor.JAVA.chosenIn(pool);
 
         assertThat(answer).isInstanceOf(Answer.Table.class);
+    }
+
+    /** The second policy is false for the first shop, true for the next, and null for the last. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), sum(id) FROM parcels",
+                "SELECT sum(txt::int) FROM parcels",
+                "WITH p AS MATERIALIZED (TABLE parcels) SELECT count(*) FROM p JOIN p q ON q.id = p.next",
+                "SELECT count(p.id) FROM plain x LEFT JOIN parcels p ON p.id = x.id OR EXISTS (SELECT FROM sales WHERE id = 2)",
+                "SELECT count(*) FROM parcels WHERE id > 0 OR (SELECT id FROM plain) > 0"
+            })
+    void aPolicyThatExemptsSomeReadersGivesEachItsRows(String sql) {
+        QueryExecutor.JAVA.chosenIn(pool);
+        for (Tenant shop : SHOPS) {
+            assertThat(essence(ask(pool, shop, sql))).isEqualTo(essence(ask(source, shop, sql)));
+        }
+    }
+
+    static List<String> forms() throws SQLException {
+        return rows(source, "SELECT name FROM forms.list WHERE refusal IS NULL");
+    }
+
+    /** Errors are compared by their codes. */
+    @ParameterizedTest
+    @MethodSource("forms")
+    void eachFormOfPolicyGivesEachReaderItsRows(String table) {
+        List<Tenant> readers = Stream.of("1", "2", "3", "9", "", "x")
+                .map(shop -> new Tenant("alice", Map.of("app.shop", shop)))
+                .toList();
+        for (String sql : List.of(
+                "SELECT id FROM forms.%s".formatted(table),
+                "SELECT count(*), sum(100 / (f.id %% 7 + 1)) FROM forms.%s f JOIN many m ON m.id = f.id"
+                        .formatted(table))) {
+            for (Tenant reader : readers) {
+                Object expected = outcome(ask(source, reader, sql));
+                for (QueryExecutor executor : QueryExecutor.values()) {
+                    Answer answer = ask(executor.chosenIn(pool), reader, sql);
+                    assertThat(outcome(answer))
+                            .as("%s as %s in %s: %s", sql, reader, executor, answer)
+                            .isEqualTo(expected);
+                }
+            }
+        }
+    }
+
+    private static Object outcome(Answer answer) {
+        return answer instanceof Answer.Failure failure ? failure.sqlState() : essence(answer);
+    }
+
+    @Test
+    void aHelperThatCannotBeFollowedIsRefusedWithTheReason() throws SQLException {
+        for (String table : rows(source, "SELECT name FROM forms.list WHERE refusal IS NOT NULL")) {
+            assertThat(ask(pool, SHOPS.getFirst(), "TABLE forms." + table).toString())
+                    .contains("0A000")
+                    .contains(rows(source, "SELECT refusal FROM forms.list WHERE name = '%s'".formatted(table)));
+        }
     }
 
     @Test

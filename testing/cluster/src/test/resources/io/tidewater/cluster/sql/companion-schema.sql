@@ -64,7 +64,7 @@ CREATE POLICY own ON notes TO pool USING (tenant = current_setting('app.tenant')
 CREATE POLICY early ON notes TO auditor USING (id < 3);
 CREATE TABLE drafts AS SELECT 1 AS id;
 ALTER TABLE drafts ENABLE ROW LEVEL SECURITY;
-CREATE POLICY procedural ON drafts USING (band(id) = 'large');
+CREATE POLICY procedural ON drafts USING (name_of(id) = 'large');
 CREATE VIEW all_notes AS SELECT id, hashtext(body) FROM notes;
 CREATE VIEW my_notes WITH (security_invoker) AS SELECT id, hashtext(body) FROM notes;
 CREATE VIEW note_ids AS SELECT id FROM notes;
