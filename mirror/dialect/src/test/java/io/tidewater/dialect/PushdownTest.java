@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidewater.dialect.SmallCatalog.AMOUNT;
 import static io.tidewater.dialect.SmallCatalog.AT;
 import static io.tidewater.dialect.SmallCatalog.ID;
@@ -103,6 +104,24 @@ class PushdownTest {
         assertThat(semiJoinsOfB(sql))
                 .extracting(SemiJoin::columnId, SemiJoin::otherColumnId)
                 .containsExactly(tuple(ID, ID));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (SELECT id %s LIMIT 1) IN (1, 2)        | true
+            coalesce((SELECT id %s) > 1, false)     | true
+            (SELECT count(*) %s) > 0                | true
+            (SELECT max(id) > 1 %s)                 | true
+            (SELECT id %s) IS NULL                  | false
+            coalesce((SELECT id %s), 2) > 1         | false
+            (SELECT count(*) %s) < 1                | false
+            (SELECT coalesce(sum(id), 2) %s) > 1    | false
+            ((SELECT id %s) > 1 OR id = 3)          | false
+            """)
+    void aScalarSubqueryNarrowsTheOuterScanIfItMustMeetARow(String test, boolean narrows) {
+        String sql = "SELECT * FROM b WHERE " + test.formatted("FROM a WHERE a.owner = b.id");
+
+        assertThat(semiJoinsOfB(sql)).hasSize(narrows ? 1 : 0);
     }
 
     @Test

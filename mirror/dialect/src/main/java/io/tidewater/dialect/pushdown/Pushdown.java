@@ -169,6 +169,7 @@ public final class Pushdown {
             if (conjunct instanceof Expr.Subquery subquery) {
                 require(subquery, own);
             }
+            NeededMatches.of(conjunct).forEach(test -> equate(test, own));
         }
     }
 
