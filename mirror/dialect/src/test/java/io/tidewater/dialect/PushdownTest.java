@@ -1,6 +1,5 @@
 package io.tidewater.dialect;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidewater.dialect.SmallCatalog.AMOUNT;
 import static io.tidewater.dialect.SmallCatalog.AT;
 import static io.tidewater.dialect.SmallCatalog.ID;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reaches the scans. That it never changes an answer is for {@link DifferentialTest} to show. */

@@ -63,7 +63,7 @@ class SliceModelTest {
     }
 
     @Test
-    void aTenantsRowsWithThoseOfNoTenantAgreeWithTheModel() {
+    void aTenantsRowsWithThoseOfNoTenantOrAnotherSearchAgreeWithTheModel() {
         Set<String> ways = new TreeSet<>();
         for (long seed = Long.getLong("firstSeed", 0), end = seed + Long.getLong("seeds", 3); seed < end; seed++) {
             var run = new Run(seed, new SeededEnvironment(seed), 120, 45);

@@ -41,7 +41,7 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
 
     /**
      * @param rows of each table at the snapshot's position
-     * @param shared whether it also reads some of the orders of no tenant
+     * @param shared whether it also reads some orders of no tenant, or by another search
      */
     static TenantStatement draw(
             Random random,
@@ -59,9 +59,7 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
             }
             Filter own = Filter.and(
                     parent == null ? search(random, tables, table) : Filter.TRUE, condition(random, tables, table));
-            Filter filter = shared && parent == null
-                    ? Filter.or(own, Filter.and(new Filter.IsNull(OWNER), condition(random, tables, table)))
-                    : own;
+            Filter filter = shared && parent == null ? orOthers(own, random, tables, table) : own;
             List<Column> output = table.columns().stream()
                     .filter(column -> table.keyColumnIds().contains(column.id()) || random.nextInt(3) == 0)
                     .toList();
@@ -137,6 +135,23 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
                 Stream.generate(() -> tables.draw(orders, column))
                         .limit(kind > 7 ? 4 : 1)
                         .toList());
+    }
+
+    private static Filter orOthers(Filter own, Random random, TenantTables tables, TableSchema orders) {
+        Filter ofNobody = Filter.and(new Filter.IsNull(OWNER), condition(random, tables, orders));
+        return switch (random.nextInt(3)) {
+            case 0 -> Filter.or(own, ofNobody);
+            case 1 -> Filter.or(own, otherSearch(random, tables, orders));
+            default -> Filter.or(ofNobody, otherSearch(random, tables, orders), own);
+        };
+    }
+
+    /** By another column than the tenant's, so that it may find the same rows. */
+    private static Filter otherSearch(Random random, TenantTables tables, TableSchema orders) {
+        Column column = orders.column(random.nextInt(4) == 0 ? ID : CODE).orElseThrow();
+        return new Filter.In(
+                column.id(),
+                Stream.generate(() -> tables.draw(orders, column)).limit(8).toList());
     }
 
     private static Filter condition(Random random, TenantTables tables, TableSchema table) {

@@ -16,7 +16,6 @@ import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -210,7 +209,8 @@ final class FunctionInliner {
         } else if (values.size() > 1 && (hasSets || !isByKey(rows.project(values)))) {
             // Subqueries that differ might not take the same row.
             var row = new NamedValue("", Core.row(NamedValue.names(rows.columns()), values));
-            return Core.fields(firstValues(new Rows(rows.select(), List.of(row), rows.sequence())).getFirst());
+            return Core.fields(firstValues(new Rows(rows.select(), List.of(row), rows.sequence()))
+                    .getFirst());
         }
         Rows first = firstRow(rows);
         return first.values().stream()

@@ -1,11 +1,10 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.CommonTable;
-import java.util.ArrayList;
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -16,6 +15,7 @@ import io.tidewater.dialect.rewrite.Leakproof;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -169,7 +169,9 @@ final class Paths extends PlanMapper {
      * @param condition never null
      */
     static Optional<Expr> asJunction(Expr condition, Expr then, Expr otherwise) {
-        if (!then.type().is(Kind.BOOL) || then.equals(otherwise) || Stream.of(condition, then, otherwise).anyMatch(Paths::canFail)) {
+        if (!then.type().is(Kind.BOOL)
+                || then.equals(otherwise)
+                || Stream.of(condition, then, otherwise).anyMatch(Paths::canFail)) {
             return Optional.empty();
         } else if (then.constant() instanceof Boolean first) {
             return Optional.of(first ? either(condition, otherwise) : Core.and(List.of(negated(condition), otherwise)));

@@ -1,15 +1,15 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.plan.Call;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Procedure;
@@ -144,7 +144,8 @@ final class ProcedureInliner {
             case Procedure.Assign(var target, var value) -> assign(target, analyze(value, state), state, results, rest);
             case Procedure.Fetch fetch -> fetch(fetch, state, results, rest);
             case Procedure.Compute(var value) ->
-                results.after(guarded(Casts.known(analysis.functions, analyze(value, state)), state), rest.apply(state));
+                results.after(
+                        guarded(Casts.known(analysis.functions, analyze(value, state)), state), rest.apply(state));
             case Procedure.If(var test, var then, var otherwise) -> {
                 Expr condition = Paths.isTrue(guarded(converted(analyze(test, state), SqlType.BOOL), state));
                 yield results.either(
@@ -269,8 +270,11 @@ final class ProcedureInliner {
                                         Stream.of(block.steps()),
                                         block.handlers().stream().map(Procedure.Handler::steps))
                                 .flatMap(some -> assignedIn(some).stream());
-                    case Procedure.Compute _, Procedure.Return _, Procedure.ReturnQuery _, Procedure.Leave _, Procedure.Raise _ ->
-                        Stream.<String>empty();
+                    case Procedure.Compute _,
+                            Procedure.Return _,
+                            Procedure.ReturnQuery _,
+                            Procedure.Leave _,
+                            Procedure.Raise _ -> Stream.<String>empty();
                 })
                 .toList();
     }

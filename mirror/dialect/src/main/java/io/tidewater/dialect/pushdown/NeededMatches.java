@@ -1,6 +1,5 @@
 package io.tidewater.dialect.pushdown;
 
-import java.util.stream.Stream;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the scalar subqueries that must meet a row for a condition to hold, as in {@code (SELECT role FROM members WHERE …) = 'owner'}
@@ -36,7 +36,10 @@ final class NeededMatches {
         }
         return query.from() instanceof Plan.Grouping total
                         && total.sets().equals(List.of(List.of()))
-                        && failsWith(conjunct, scalar, ofNoRows(query.outputs().getFirst().value(), total))
+                        && failsWith(
+                                conjunct,
+                                scalar,
+                                ofNoRows(query.outputs().getFirst().value(), total))
                 ? total.where()
                 : query.where();
     }
@@ -70,7 +73,9 @@ final class NeededMatches {
                 call.operation(),
                 call.type(),
                 call.children().stream().map(part -> given(part, values)).toList());
-        return result instanceof Call rest && (rest.isAlwaysNull() || (rest.isCallOf(Core.IN) && rest.argument(0).isNull()))
+        return result instanceof Call rest
+                        && (rest.isAlwaysNull()
+                                || (rest.isCallOf(Core.IN) && rest.argument(0).isNull()))
                 ? Expr.nothing(rest.type())
                 : result;
     }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A subquery that lists a column's values under an {@code OR} on that one column, as in {@code org IS NULL OR org IN (SELECT …)}. A
+ * A subquery that lists a column's values under an {@code OR} of tests on single columns, as in {@code org IS NULL OR org IN (SELECT …)}. A
  * scan can test that condition once the values are known.
  *
  * @param term the alternative that has the subquery
@@ -59,8 +59,9 @@ public record TenantList(Plan.Select plan, Expr term, Expr column, Plan.Select r
     public static Optional<TenantList> firstIn(Plan.Select plan) {
         return Conjuncts.withSubqueries(plan).stream()
                 .filter(test -> test.isCallOf(Core.OR)
-                        && Plan.slotsReadBy(List.of(test)).size() == 1
-                        && alternatives(test).noneMatch(Core.TRUE::equals))
+                        && alternatives(test)
+                                .allMatch(
+                                        term -> Plan.slotsReadBy(List.of(term)).size() == 1))
                 .flatMap(TenantList::alternatives)
                 .flatMap(term -> of(plan, term).stream())
                 .filter(list -> KINDS.contains(list.column.type().kind())

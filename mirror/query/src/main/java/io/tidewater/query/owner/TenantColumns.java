@@ -180,8 +180,14 @@ final class TenantColumns {
                 && !in.values().isEmpty()
                 && in.values().size() <= MOST_VALUES) {
             searches.add(new Search(new ColumnId(table, in.columnId()), in.values()));
-        } else {
-            Filter.listBesideNull(filter).ifPresent(list -> addSearches(table, list, searches));
+        } else if (filter instanceof Filter.Or(List<Filter> choices)
+                && choices.stream().allMatch(TenantColumns::mayHaveSlices)) {
+            choices.forEach(choice -> addSearches(table, choice, searches));
         }
+    }
+
+    private static boolean mayHaveSlices(Filter choice) {
+        return Filter.conjuncts(choice).stream()
+                .anyMatch(term -> term instanceof Filter.In || term instanceof Filter.IsNull);
     }
 }

@@ -29,8 +29,8 @@ final class Reference {
     /** The term that names its tenants, and about how many rows they have. */
     Filter.@Nullable In search;
 
-    /** Whether it has the rows of no tenant too. The search then stands for a term that is still to be tested. */
-    boolean orNull;
+    /** If the search is one choice of an OR, the lists and the one test for null that bound all its choices. Otherwise empty. */
+    List<Filter.OnColumn> choices = List.of();
 
     long searchRows = Long.MAX_VALUE;
 
@@ -55,6 +55,16 @@ final class Reference {
     /** False if its snapshot is from before a change to the columns that it needs. */
     boolean isServed() {
         return table.serves(parts.table().schema(), needed);
+    }
+
+    /** Whether one of its terms lists the column's values. */
+    boolean lists(int columnId) {
+        for (Filter term : terms) {
+            if (term instanceof Filter.In in && in.columnId() == columnId) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** So it is for one node's part of a large query. */

@@ -106,7 +106,7 @@ record Slice(
         return chunks;
     }
 
-    private static List<Chunk> without(List<Chunk> chunks, Column column, ValueSet values) {
+    static List<Chunk> without(List<Chunk> chunks, Column column, ValueSet values) {
         return values.listed() == 0
                 ? chunks
                 : chunks.stream().map(chunk -> chunk.without(column, values)).toList();

@@ -128,27 +128,35 @@ public final class SliceScans {
 
         for (Filter term : reference.terms) {
             if (term instanceof Filter.In in) {
-                consider(reference, in, false);
-            } else if (term instanceof Filter.Or) {
-                Filter.listBesideNull(term).ifPresent(list -> consider(reference, list, true));
+                consider(reference, in);
+            } else if (term instanceof Filter.Or(List<Filter> choices) && choices.size() <= MOST_TENANTS) {
+                Choices.of(reference, choices)
+                        .filter(found -> found.rows() < reference.searchRows)
+                        .ifPresent(found -> {
+                            reference.search = found.first();
+                            reference.choices = found.bounds();
+                            reference.searchRows = found.rows();
+                        });
             }
         }
         return reference;
     }
 
-    private static void consider(Reference reference, Filter.In search, boolean orNull) {
+    private static void consider(Reference reference, Filter.In search) {
+        long rows = expectedRows(reference, search);
+        if (rows < reference.searchRows) {
+            reference.search = search;
+            reference.choices = List.of();
+            reference.searchRows = rows;
+        }
+    }
+
+    /** The largest number if the values are not to be read from slices. */
+    static long expectedRows(Reference reference, Filter.In search) {
         SearchedColumn column = search.values().isEmpty() || search.values().size() > MOST_TENANTS
                 ? null
                 : reference.table.by(search.columnId());
-        long rows = column == null ? Long.MAX_VALUE : expectedRows(column, search.values(), reference.parts);
-        if (orNull && rows != Long.MAX_VALUE) {
-            rows += 1 + Math.max(0, requireNonNull(column).ofNobody().rows());
-        }
-        if (rows < reference.searchRows) {
-            reference.search = search;
-            reference.orNull = orNull;
-            reference.searchRows = rows;
-        }
+        return column == null ? Long.MAX_VALUE : expectedRows(column, search.values(), reference.parts);
     }
 
     private static ImmutableIntArray neededColumns(List<ScanRequest> requests, int index) {
@@ -182,7 +190,6 @@ public final class SliceScans {
         }
     }
 
-    /** The largest number if the values are not to be read from slices. */
     private static long expectedRows(SearchedColumn column, List<Value> values, TableParts parts) {
         long rows = 0;
         boolean admitted = true;
@@ -238,10 +245,8 @@ public final class SliceScans {
         if (child.search != null && child.search.columnId() == join.columnId()) {
             return Long.MAX_VALUE;
         }
-        for (Filter term : child.terms) {
-            if (term instanceof Filter.In in && in.columnId() == join.columnId()) {
-                return Long.MAX_VALUE;
-            }
+        if (child.lists(join.columnId())) {
+            return Long.MAX_VALUE;
         }
         long rows = 0;
         for (int i = 0; i < parent.places.size(); i++) {
@@ -266,6 +271,7 @@ public final class SliceScans {
                 readTenants(reference, requireNonNull(reference.search));
             } else {
                 Reference parent = requireNonNull(references[way.join.otherScan()]);
+                reference.choices = List.of();
                 if (!readAsSibling(reference, way.join, parent)) {
                     readChildren(reference, way.join, parent);
                 }
@@ -294,7 +300,7 @@ public final class SliceScans {
                 if (column != null && column.namesTenants(other.parts)) {
                     Column from = source.parts.table().column(join.otherColumnId());
                     if (StatementScans.compareAlike(from.type(), column.column().type())) {
-                        consider(other, new Filter.In(join.columnId(), scan.distinctValues(from)), false);
+                        consider(other, new Filter.In(join.columnId(), scan.distinctValues(from)));
                     }
                 }
             }
@@ -302,26 +308,31 @@ public final class SliceScans {
     }
 
     private void readTenants(Reference reference, Filter.In search) {
-        SearchedColumn column = requireNonNull(reference.table.by(search.columnId()));
-        reference.noteSearch(column);
         reference.tenants = search.values();
-        LongSupplier expectedRows = () -> reference.hasKeyRange() ? Long.MAX_VALUE : 0;
-        for (Value tenant : search.values().size() == 1 ? search.values() : ImmutableSet.copyOf(search.values())) {
-            KeptSlice place = column.of(tenant);
-            add(reference, place, readTenant(place, reference.needed, expectedRows));
-        }
-        if (reference.orNull) {
-            KeptSlice place = column.ofNobody();
-            add(reference, place, readTenant(place, reference.needed, expectedRows));
+        for (Filter.OnColumn bound : reference.choices.isEmpty() ? List.of(search) : reference.choices) {
+            SearchedColumn column = requireNonNull(reference.table.by(bound.columnId()));
+            reference.noteSearch(column);
+            if (bound instanceof Filter.In(int _, List<Value> values)) {
+                for (Value tenant : values.size() == 1 ? values : ImmutableSet.copyOf(values)) {
+                    readOwn(reference, column.of(tenant));
+                }
+            } else {
+                readOwn(reference, column.ofNobody());
+            }
         }
         if (reference.slices.size() == reference.places.size() && reference.isServed()) {
-            if (!reference.orNull) {
+            if (reference.choices.isEmpty()) {
                 reference.terms.removeIf(search::equals);
             }
-            ChunkScan scan = scanOf(reference, column, Predicate.All.TRUE);
+            ChunkScan scan =
+                    scanOf(reference, requireNonNull(reference.table.by(search.columnId())), Predicate.All.TRUE);
             TopN topN = reference.request.topN();
             reference.scan = topN == null ? scan : scan.best(topN, reference.column(topN.columnId()));
         }
+    }
+
+    private void readOwn(Reference reference, KeptSlice place) {
+        add(reference, place, readTenant(place, reference.needed, () -> reference.hasKeyRange() ? Long.MAX_VALUE : 0));
     }
 
     private @Nullable Slice readTenant(KeptSlice place, ImmutableIntArray needed, LongSupplier expectedRows) {
@@ -470,7 +481,7 @@ public final class SliceScans {
         }
         Slice first = reference.slices.getFirst();
         return ChunkScan.of(
-                Slice.union(reference.slices, column.column()),
+                reference.choices.isEmpty() ? Slice.union(reference.slices, column.column()) : Choices.union(reference),
                 reference.terms.isEmpty()
                         ? Predicate.All.TRUE
                         : Predicate.All.of(

@@ -2,10 +2,8 @@ package io.tidewater.table.filter;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.table.schema.Value;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,35 +65,10 @@ public sealed interface Filter {
         };
     }
 
-    /** For a choice such as {@code tenant = 5 OR tenant IS NULL}, all the values other than null that it allows in that column. */
-    static Optional<In> listBesideNull(Filter filter) {
-        if (!(filter instanceof Or(List<Filter> choices))) {
-            return Optional.empty();
-        }
-        return choices.stream()
-                .flatMap(Filter::conjuncts)
-                .filter(IsNull.class::isInstance)
-                .flatMap(isNull -> listBeside((IsNull) isNull, choices).stream())
-                .findFirst();
-    }
-
-    private static Optional<In> listBeside(IsNull isNull, List<Filter> choices) {
-        List<Value> values = new ArrayList<>();
-        for (Filter choice : choices) {
-            Optional<Filter> bound = conjuncts(choice)
-                    .filter(term -> term.equals(isNull) || (term instanceof In in && in.columnId == isNull.columnId))
-                    .findFirst();
-            if (bound.isEmpty()) {
-                return Optional.empty();
-            } else if (bound.get() instanceof In in) {
-                values.addAll(in.values);
-            }
-        }
-        return values.isEmpty() ? Optional.empty() : Optional.of(new In(isNull.columnId, values));
-    }
-
-    private static Stream<Filter> conjuncts(Filter filter) {
-        return filter instanceof And(List<Filter> terms) ? terms.stream() : Stream.of(filter);
+    static List<Filter> conjuncts(Filter filter) {
+        return filter instanceof And(List<Filter> terms)
+                ? terms.stream().flatMap(term -> conjuncts(term).stream()).toList()
+                : List.of(filter);
     }
 
     static Filter equal(int columnId, Value value) {

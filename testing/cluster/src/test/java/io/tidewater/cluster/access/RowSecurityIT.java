@@ -211,6 +211,14 @@ class RowSecurityIT {
         }
     }
 
+    @Test
+    void aPaddedColumnNarrowsTheScan() {
+        assertThat(essence(ask(pool, SHOPS.getFirst(), "EXPLAIN TABLE forms.padded_text")))
+                .anyMatch(line -> line.contains("Filters pushed down: code"));
+        assertThat(essence(ask(pool, SHOPS.getFirst(), "EXPLAIN TABLE forms.padded_join")))
+                .anyMatch(line -> line.contains("code = staff.code"));
+    }
+
     private static Object outcome(Answer answer) {
         return answer instanceof Answer.Failure failure ? failure.sqlState() : essence(answer);
     }

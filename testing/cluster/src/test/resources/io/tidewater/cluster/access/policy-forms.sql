@@ -82,6 +82,7 @@ CALL forms.add('by_sets', 'shop IN (SELECT shop FROM f())', '() RETURNS TABLE (s
 
 CALL forms.add('by_count', '(SELECT count(*) FROM forms.staff s WHERE s.shop = by_count.shop AND who = forms.me()) > 0');
 CALL forms.add('or_null', 'shop IS NULL OR shop IN (SELECT shop FROM forms.staff WHERE who = forms.me())');
+CALL forms.add('or_columns', 'txt = forms.me() OR shop IN (SELECT shop FROM forms.staff WHERE who = forms.me())');
 CALL forms.add('or_texts', $$txt = 'hidden' OR txt IN (SELECT tag FROM forms.staff WHERE who = forms.me()) OR txt = (SELECT min(who) FROM forms.staff)$$);
 CALL forms.add('or_setting', $$forms.me() = 'x' OR EXISTS (SELECT FROM forms.staff s WHERE s.shop = or_setting.shop AND who = forms.me())$$);
 CALL forms.add('padded_text', $$code = CASE forms.me() WHEN '2' THEN 's2 ' WHEN '9' THEN 's1  9' ELSE 's' || forms.me() END$$);

@@ -1,0 +1,11 @@
+CREATE INDEX ON products (shop);
+CREATE INDEX ON orders (shop, placed_at);
+CREATE INDEX ON orders (placed_at);
+CREATE INDEX ON order_lines (order_id);
+CREATE INDEX ON refunds (line_id);
+CREATE INDEX ON payments (shop, paid_at);
+CREATE INDEX ON payments (order_id);
+CREATE INDEX ON reviews (shop);
+CREATE INDEX ON visits (shop, seen_at);
+CREATE INDEX ON parcels (shop, sent_at);
+CREATE INDEX ON mails (shop, sent_at);
