@@ -1,0 +1,34 @@
+# The policies that real schemas have
+
+**Problem.** A policy that compares a column with a setting was fast, and so was one that looks up a parent or a membership. Schemas in the style of Supabase, Prisma and Laravel have more: helpers in PL/pgSQL, an exemption for staff, rows that all tenants share, and ULIDs in `char(26)`.
+The first were refused, and the others read every tenant's rows. A model wrote such a schema to try the changes on: 16 tables with random keys and grandchildren, each with another form of policy.
+
+## PL/pgSQL
+
+| option | outcome |
+|---|---|
+| Let the companion apply the policy | Not built. It reads only as the user, so it cannot run a `SECURITY DEFINER` helper, and it would call one for every row. |
+| Take only `BEGIN RETURN …; END` | Too little: the usual helper has a `SELECT … INTO`, an `IF` or a handler for a missing setting. |
+| **Follow each path, with a variable standing for its last value** | Chosen. Later stages see a `CASE` over subqueries. |
+| The same for a query's own calls | Not done. The companion already runs those exactly, loops and handlers included. |
+
+- **A statement that is run only for its failure must stay.** The first version dropped an unread variable if its value was a subquery. A tester (a model) showed that `SELECT must_be_member() INTO x; RETURN true` then opened the whole table. Now whatever can fail is computed on its path, unless the result surely computes it.
+- **Subqueries run ahead of their `CASE`.** So on a path, what can fail in them is null unless the path is taken. Otherwise `IF path !~ … THEN RETURN false` would not keep a cast from quoting a hidden row.
+- **Only what Java computes before the query can be caught.** A handler around a read of rows is left out, so its error shows, or the function is refused if that error could depend on a row.
+
+## Questions about the reader
+
+`member OR is_admin()` cannot narrow a scan, though for nearly every reader it is `member`. Presuming such a test false, and running the whole plan otherwise, was built first.
+It missed `CASE`, which every `IF` becomes, and tests on settings beside a subquery. Now each test is answered in turn, and each outcome has a plan that goes through the rewrites again, so its barriers can be lifted.
+A subquery under an `OR` is listed in the same way. That is safe beside shapes, since one that needs a later position starts the whole statement again.
+
+A question is a query of its own. It is asked once for each run, however many tables' policies have it.
+
+## Scans
+
+| form | what was done | what was not |
+|---|---|---|
+| `buyer = 5 OR seller = 5`, `tenant = 5 OR tenant IS NULL` | A slice for each choice. The rows without a tenant are found by the files' counts of nulls, and shared by all. | Nulls in runs, which would change the format. `… OR is_public` has no slice, as its column has too few values to be taken for a tenant's. |
+| `char(n)` | Equality pads the other side, and leaves the column as it is stored. | `citext` and `numeric` without a scale have several stored forms of one value, so they need an index on a computed key. |
+| `(SELECT role …) >= 'editor'`, `count(*) > 0` | If the condition fails when the subquery meets no row, it narrows as `EXISTS` does. At 2M rows that panel had a median of 24 ms, where the others had 1 to 1.6. | |
+| A cold child of a UUID parent | Nothing. At 3M rows its links were a fifth of the samples in loading slices. | Skipping links as for integers. Apply would have to compare the keys themselves, since two can share a code. |
