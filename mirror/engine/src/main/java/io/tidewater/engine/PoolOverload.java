@@ -1,10 +1,12 @@
 package io.tidewater.engine;
 
+import com.google.common.math.LongMath;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,7 +24,9 @@ import java.util.stream.Collectors;
  * overloaded -nobody has had to be refused for 2 s->                                                 coping
  * </pre>
  *
- * Only queries on connections that {@linkplain RecentQueries mostly carry small ones} count, since refusing others would
+ * The costliest are refused then. A user whose queue stands even without those gets a {@link Door}.
+ *
+ * <p>Only queries on connections that {@linkplain Traffic mostly carry small ones} count, since refusing others would
  * free nothing that small ones wait for. Time is as for {@link Overload}.
  */
 final class PoolOverload {
@@ -42,10 +46,12 @@ final class PoolOverload {
         final Thread thread = Thread.currentThread();
         final long ticket = tickets.incrementAndGet();
         final String user;
+        final Traffic traffic;
         final int rank;
         volatile boolean unwanted;
 
-        Waiter(String user, int rank) {
+        Waiter(String user, Traffic traffic, int rank) {
+            this.traffic = traffic;
             this.user = user;
             this.rank = rank;
         }
@@ -62,48 +68,78 @@ final class PoolOverload {
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
     private final AtomicLong tickets = new AtomicLong();
     private final LongAdder refused = new LongAdder();
+    private StandingQueue longest = new StandingQueue();
     private boolean overloaded;
-    /** For how long the signs have been those of the other state. */
-    private long doubtNanos;
+    private long calmNanos;
 
-    private int lastLength;
-    private int peakLength;
+    /** By user, the queries of pools that would be left if the costly ones were refused. */
+    private final Map<String, StandingQueue> spared = new HashMap<>();
+
+    private final Map<String, Door> doors = new ConcurrentHashMap<>();
+
+    /** Whether a pool's query may queue at all. If not, it counts as refused. */
+    boolean admits(Tenant tenant) {
+        Door door = doors.get(tenant.user());
+        boolean admits = door == null || door.admits(tenant);
+        if (!admits) {
+            refused.increment();
+        }
+        return admits;
+    }
 
     /**
      * @param rank the highest is refused first
      * @param wait must park this thread, and check what it is given whenever it wakes
      */
-    void await(String user, int rank, Consumer<Cancellation> wait) {
-        var waiter = new Waiter(user, rank);
+    void await(Tenant tenant, Traffic traffic, int rank, Consumer<Cancellation> wait) {
+        var waiter = new Waiter(tenant.user(), traffic, rank);
+        Door door = traffic == Traffic.POOLED ? doors.get(tenant.user()) : null;
         waiters.add(waiter);
+        if (door != null) {
+            door.noteWaiting(tenant);
+        }
         try {
             wait.accept(waiter);
         } finally {
             waiters.remove(waiter);
+            if (door != null) {
+                door.noteGone(tenant);
+            }
         }
     }
 
     /** Lets time pass. */
     synchronized void advance(long nanos, Duration longestWait) {
-        doubtNanos += nanos;
+        long patienceNanos = LongMath.saturatedAdd(Overload.PATIENCE_NANOS, longestWait.toNanos());
+        Map<String, List<Waiter>> queues = queues();
+        int length = queues.values().stream().mapToInt(List::size).max().orElse(0);
         if (overloaded) {
-            overloaded = doubtNanos < Overload.PATIENCE_NANOS;
-            lastLength = 0;
-            return;
-        }
-        int length = queues().stream().mapToInt(List::size).max().orElse(0);
-        if (lastLength <= MAX_WAITING) {
-            doubtNanos = 0;
-            peakLength = 0;
-        }
-        peakLength = Math.max(peakLength, length);
-        if (doubtNanos - Overload.PATIENCE_NANOS >= longestWait.toNanos()
-                && length > lastLength
-                && !Overload.hasShrunk(peakLength, length)) {
+            calmNanos += nanos;
+            overloaded = calmNanos < Overload.PATIENCE_NANOS;
+        } else if (longest.stands(nanos, length, patienceNanos)) {
+            longest = new StandingQueue();
             overloaded = true;
-            doubtNanos = 0;
+            calmNanos = 0;
         }
-        lastLength = length;
+        spared.keySet().retainAll(queues.keySet());
+        queues.forEach((user, queue) -> {
+            List<Waiter> pooled = queue.stream().filter(waiter -> waiter.traffic == Traffic.POOLED).toList();
+            int left = pooled.size() - costlyBeyondTheirShare(pooled).size();
+            if (spared.computeIfAbsent(user, _ -> new StandingQueue()).standsOnAverage(nanos, left, patienceNanos)) {
+                doors.computeIfAbsent(user, _ -> new Door());
+            }
+        });
+        doors.forEach(this::review);
+    }
+
+    /** A futile door stays while its queue does, so that no other takes its place. */
+    private void review(String user, Door door) {
+        Door.State state = door.tick();
+        StandingQueue queue = spared.get(user);
+        if (state == Door.State.NEEDLESS || (state == Door.State.FUTILE && (queue == null || !queue.isLong()))) {
+            doors.remove(user);
+            spared.remove(user);
+        }
     }
 
     /** It must be called often, since a pool fills again within some tens of milliseconds. */
@@ -111,15 +147,19 @@ final class PoolOverload {
         if (!overloaded) {
             return;
         }
-        for (List<Waiter> queue : queues()) {
-            queue.stream()
-                    .filter(waiter -> waiter.rank != SPARED)
-                    .sorted(FIRST_TO_STAY)
-                    .skip(MAX_COSTLY)
-                    .sorted(FIRST_TO_STAY.reversed())
+        for (List<Waiter> queue : queues().values()) {
+            costlyBeyondTheirShare(queue).reversed().stream()
                     .limit(Math.max(0, queue.size() - MAX_WAITING))
                     .forEach(this::refuse);
         }
+    }
+
+    private static List<Waiter> costlyBeyondTheirShare(List<Waiter> queue) {
+        return queue.stream()
+                .filter(waiter -> waiter.rank != SPARED)
+                .sorted(FIRST_TO_STAY)
+                .skip(MAX_COSTLY)
+                .toList();
     }
 
     long refused() {
@@ -127,15 +167,13 @@ final class PoolOverload {
     }
 
     private void refuse(Waiter waiter) {
-        doubtNanos = 0;
+        calmNanos = 0;
         waiters.remove(waiter);
         waiter.unwanted = true;
         LockSupport.unpark(waiter.thread);
     }
 
-    private Collection<List<Waiter>> queues() {
-        return waiters.stream()
-                .collect(Collectors.groupingBy(waiter -> waiter.user))
-                .values();
+    private Map<String, List<Waiter>> queues() {
+        return waiters.stream().collect(Collectors.groupingBy(waiter -> waiter.user));
     }
 }

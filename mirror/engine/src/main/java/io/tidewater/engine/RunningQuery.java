@@ -79,7 +79,7 @@ public final class RunningQuery implements Cancellation {
 
     private final Tenant tenant;
     private final Cancellation client;
-    private final boolean amongSmallOnes;
+    private final Traffic traffic;
     private boolean provedSmall;
     private @Nullable PoolOverload pools;
     private volatile Stage stage = Stage.READING;
@@ -101,15 +101,15 @@ public final class RunningQuery implements Cancellation {
     }
 
     public RunningQuery(Tenant tenant, Cancellation client) {
-        this(tenant, false, client);
+        this(tenant, Traffic.COSTLY, client);
     }
 
     /**
      * @param tenant whose share of the places it takes
-     * @param amongSmallOnes whether its connection {@linkplain RecentQueries mostly carries small queries}
+     * @param traffic that of its connection
      */
-    public RunningQuery(Tenant tenant, boolean amongSmallOnes, Cancellation client) {
-        this.amongSmallOnes = amongSmallOnes;
+    public RunningQuery(Tenant tenant, Traffic traffic, Cancellation client) {
+        this.traffic = traffic;
         this.tenant = tenant;
         this.client = client;
     }
@@ -205,8 +205,8 @@ public final class RunningQuery implements Cancellation {
         return provedSmall;
     }
 
-    public boolean isAmongSmallOnes() {
-        return amongSmallOnes;
+    public Traffic traffic() {
+        return traffic;
     }
 
     /** Waits for another node, in no place of this one's. */
@@ -227,8 +227,8 @@ public final class RunningQuery implements Cancellation {
     }
 
     private void awaitPlace(int rank, Consumer<Cancellation> wait) {
-        if (amongSmallOnes) {
-            Objects.requireNonNull(pools).await(user(), rank, refusal -> wait.accept(and(refusal)));
+        if (traffic != Traffic.COSTLY) {
+            Objects.requireNonNull(pools).await(tenant, traffic, rank, refusal -> wait.accept(and(refusal)));
         } else {
             wait.accept(this);
         }
@@ -350,6 +350,9 @@ public final class RunningQuery implements Cancellation {
     }
 
     void enter(Gate gate, Stage next, Gate waiting, PoolOverload watch) {
+        if (pools == null && traffic == Traffic.POOLED && !watch.admits(tenant)) {
+            throw Failures.overloaded();
+        }
         pools = watch;
         stage = Stage.QUEUED;
         switch (next) {

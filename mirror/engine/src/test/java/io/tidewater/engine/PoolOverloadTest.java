@@ -1,6 +1,9 @@
 package io.tidewater.engine;
 
 import static io.tidewater.engine.PoolOverload.MAX_WAITING;
+import static io.tidewater.engine.Traffic.COSTLY;
+import static io.tidewater.engine.Traffic.POOLED;
+import static io.tidewater.engine.Traffic.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.engine.RunningQuery.Stage;
@@ -8,14 +11,18 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.Eventually;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Large runs wait for one place, which is taken, under a clock that the test moves. */
+/** Large runs wait for one place, which is taken, and small ones for none, under a clock that the test moves. */
 @Timeout(120)
 class PoolOverloadTest {
     private static final String POOL = "pool";
@@ -26,6 +33,8 @@ class PoolOverloadTest {
 
     private final Gate lookups = new Gate(1000);
     private final Gate gate = new Gate(1);
+    private final Gate closed = new Gate(0);
+    private final Map<Thread, AtomicBoolean> lookupsStarted = new HashMap<>();
     private final PoolOverload overload = new PoolOverload();
     private final BlockingQueue<String> outcomes = new LinkedBlockingQueue<>();
     private final BlockingQueue<RunningQuery> admitted = new LinkedBlockingQueue<>();
@@ -35,7 +44,7 @@ class PoolOverloadTest {
     @BeforeEach
     void takeThePlaceAndTheGuestPlace() throws InterruptedException {
         for (String user : new String[] {POOL, OTHER}) {
-            start(user, false, LARGE);
+            start(user, COSTLY, LARGE);
             assertThat(outcomes.take()).isEqualTo(SERVED);
         }
     }
@@ -47,10 +56,10 @@ class PoolOverloadTest {
 
     @Test
     void aQueueThatStandsLosesItsCostliestExcess() throws InterruptedException {
-        queue(2, POOL, true, HUGE);
-        queue(MAX_WAITING - 1, POOL, true, LARGE);
+        queue(2, POOL, SMALL, HUGE);
+        queue(MAX_WAITING - 1, POOL, SMALL, LARGE);
         pass(2500);
-        queue(1, POOL, true, LARGE);
+        queue(1, POOL, SMALL, LARGE);
         pass(100);
         expectRefusals(2, HUGE);
         assertThat(overload.refused()).isEqualTo(2);
@@ -59,7 +68,7 @@ class PoolOverloadTest {
     @Test
     void inAnOverloadTheExcessIsRefusedWithoutAWait() throws InterruptedException {
         becomeOverloaded();
-        queue(3, POOL, true, HUGE);
+        queue(3, POOL, SMALL, HUGE);
         overload.refuseExcess();
         expectRefusals(3, HUGE);
     }
@@ -67,7 +76,7 @@ class PoolOverloadTest {
     @Test
     void anotherUsersFewQueriesAreSpared() throws InterruptedException {
         becomeOverloaded();
-        queue(3, OTHER, true, HUGE);
+        queue(3, OTHER, SMALL, HUGE);
         pass(100);
     }
 
@@ -75,16 +84,16 @@ class PoolOverloadTest {
     void twoQuietSecondsEndAnOverload() throws InterruptedException {
         becomeOverloaded();
         pass(2000);
-        queue(3, POOL, true, HUGE);
+        queue(3, POOL, SMALL, HUGE);
         pass(2000);
     }
 
     @Test
     void aBurstThatDrainsIsNotRefusedThoughOthersArrive() throws InterruptedException {
-        queue(3 * MAX_WAITING, POOL, true, LARGE);
+        queue(3 * MAX_WAITING, POOL, SMALL, LARGE);
         for (int second = 0; second < 6; second++) {
             pass(900);
-            queue(1, POOL, true, LARGE);
+            queue(1, POOL, SMALL, LARGE);
             pass(100);
             serve(10);
         }
@@ -92,47 +101,133 @@ class PoolOverloadTest {
 
     @Test
     void aFewClientsAreNeverRefused() {
-        keepGrowing(MAX_WAITING - 5, true);
+        keepGrowing(MAX_WAITING - 5, SMALL);
     }
 
     @Test
     void connectionsThatCarryOnlyCostlyQueriesMayWait() {
-        keepGrowing(2 * MAX_WAITING, false);
+        keepGrowing(2 * MAX_WAITING, COSTLY);
     }
 
     @Test
     void aLongerLimitLetsAPoolWait() {
         longestWait = Duration.ofHours(1);
-        keepGrowing(2 * MAX_WAITING, true);
+        keepGrowing(2 * MAX_WAITING, SMALL);
     }
 
     @Test
     void aConnectionIsJudgedByItsLastQueries() {
-        var recent = new RecentQueries();
+        var recent = new RecentQueries(0);
         var small = new RunningQuery(POOL, Cancellation.NONE);
         small.noteAnswer();
         for (int count = 1; count <= 40; count++) {
             recent.add(small);
-            assertThat(recent.areMostlySmall()).isEqualTo(count > 16);
+            assertThat(recent.traffic()).isEqualTo(count > 16 ? SMALL : COSTLY);
         }
         for (int count = 1; count <= 40; count++) {
             recent.add(new RunningQuery(POOL, Cancellation.NONE));
-            assertThat(recent.areMostlySmall()).isEqualTo(count < 16);
+            assertThat(recent.traffic()).isEqualTo(count < 16 ? SMALL : COSTLY);
         }
     }
 
-    private void keepGrowing(int first, boolean amongSmallOnes) {
-        queue(first, POOL, amongSmallOnes, LARGE);
+    @Test
+    void onlyAConnectionThatHasHadTimeToSpareIsAPools() {
+        assertThat(trafficAfterAMinuteOf(1, 10)).isEqualTo(SMALL);
+        assertThat(trafficAfterAMinuteOf(10, 10)).isEqualTo(SMALL);
+        assertThat(trafficAfterAMinuteOf(30, 2)).isEqualTo(POOLED);
+    }
+
+    @Test
+    void smallQueriesThatFillAPoolAreTurnedAwayUntilTheOverloadEnds() throws InterruptedException {
+        standAmongLookups(POOLED);
+        queueAmongLookups(MAX_WAITING, POOL, POOLED);
+        for (int i = 0; i < 3; i++) {
+            startLookup(POOL, POOLED);
+            assertThat(outcomes.take()).isEqualTo("53000");
+        }
+        assertThat(overload.refused()).isEqualTo(3);
+        queueAmongLookups(1, OTHER, POOLED);
+        queueAmongLookups(1, POOL, SMALL);
+
+        drainLookups();
+        pass(100 * 2 * Door.TICKS_PER_ROUND);
+        queueAmongLookups(4 * MAX_WAITING, POOL, POOLED);
+        drainLookups();
+    }
+
+    @Test
+    void clientsThatEachWaitForTheirSmallAnswersAreNotRefused() throws InterruptedException {
+        standAmongLookups(SMALL);
+        queueAmongLookups(4 * MAX_WAITING, POOL, SMALL);
+        queueAmongLookups(4 * MAX_WAITING, POOL, POOLED);
+        drainLookups();
+    }
+
+    private static Traffic trafficAfterAMinuteOf(int idleMillis, int busyMillis) {
+        var recent = new RecentQueries(0);
+        var small = new RunningQuery(POOL, Cancellation.NONE);
+        small.noteAnswer();
+        for (long start = idleMillis; start < 60_000; start += idleMillis + busyMillis) {
+            recent.add(small);
+            recent.noteBusy(start * 1_000_000, (start + busyMillis) * 1_000_000);
+        }
+        return recent.traffic();
+    }
+
+    private void standAmongLookups(Traffic traffic) {
+        queueAmongLookups(3 * MAX_WAITING - 1, POOL, traffic);
+        pass(2500);
+        queueAmongLookups(1, POOL, traffic);
+        pass(100);
+    }
+
+    private void queueAmongLookups(int count, String user, Traffic traffic) {
+        int length = closed.queueLength() + count;
+        for (int i = 0; i < count; i++) {
+            startLookup(user, traffic);
+        }
+        Eventually.until("all wait", () -> closed.queueLength() == length);
+    }
+
+    private void startLookup(String user, Traffic traffic) {
+        var cancelled = new AtomicBoolean();
+        Thread thread = Thread.ofPlatform().daemon().start(() -> {
+            Cancellation client = () -> {
+                if (cancelled.get()) {
+                    throw new CancellationException();
+                }
+            };
+            try {
+                new RunningQuery(Tenant.of(user), traffic, client).enter(closed, Stage.LOOKUP, closed, overload);
+            } catch (PgException e) {
+                outcomes.add(e.state().code());
+            } catch (CancellationException _) {
+                // It was still waiting.
+            }
+        });
+        lookupsStarted.put(thread, cancelled);
+    }
+
+    private void drainLookups() throws InterruptedException {
+        lookupsStarted.values().forEach(cancelled -> cancelled.set(true));
+        for (Thread thread : lookupsStarted.keySet()) {
+            thread.join();
+        }
+        assertThat(outcomes).isEmpty();
+    }
+
+    private void keepGrowing(int first, Traffic traffic) {
+        queue(first, POOL, traffic, LARGE);
         for (int i = 0; i < 5; i++) {
-            queue(1, POOL, amongSmallOnes, HUGE);
+            queue(1, POOL, traffic, HUGE);
             pass(10_000);
         }
     }
 
     private void becomeOverloaded() throws InterruptedException {
-        queue(MAX_WAITING + 1, POOL, true, LARGE);
+        queue(MAX_WAITING + 1, POOL, SMALL, LARGE);
         pass(2500);
-        queue(1, POOL, true, LARGE);
+        queue(1, POOL, SMALL, LARGE);
         pass(100);
         expectRefusals(2, LARGE);
     }
@@ -159,16 +254,16 @@ class PoolOverloadTest {
         }
     }
 
-    private void queue(int count, String user, boolean amongSmallOnes, long rows) {
+    private void queue(int count, String user, Traffic traffic, long rows) {
         for (int i = 0; i < count; i++, waiting++) {
-            start(user, amongSmallOnes, rows);
+            start(user, traffic, rows);
         }
         Eventually.until("all wait", () -> gate.queueLength() == waiting);
     }
 
-    private void start(String user, boolean amongSmallOnes, long rows) {
+    private void start(String user, Traffic traffic, long rows) {
         Thread.ofPlatform().daemon().start(() -> {
-            var query = new RunningQuery(Tenant.of(user), amongSmallOnes, Cancellation.NONE);
+            var query = new RunningQuery(Tenant.of(user), traffic, Cancellation.NONE);
             try {
                 query.enter(lookups, Stage.LOOKUP, lookups, overload);
                 query.beginTurns(new Turns(gate, Duration.ofHours(1)));

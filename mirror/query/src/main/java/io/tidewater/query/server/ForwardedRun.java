@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.HashCode;
 import io.tidewater.engine.Tenant;
+import io.tidewater.engine.Traffic;
 import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
@@ -27,7 +28,7 @@ record ForwardedRun(
         Stamp stamp,
         boolean mayMove,
         Tenant account,
-        boolean amongSmallOnes,
+        Traffic traffic,
         Map<String, String> settings,
         RunInputs inputs) {
     byte[] encode() {
@@ -43,7 +44,7 @@ record ForwardedRun(
         out.writeBoolean(mayMove);
         out.writeString(account.user());
         write(out, account.settings());
-        out.writeBoolean(amongSmallOnes);
+        out.writeString(traffic.name());
         write(out, settings);
         inputs.writeTo(out);
         return out.toByteArray();
@@ -58,7 +59,7 @@ record ForwardedRun(
                 new Stamp(in.readVarLong(), in.readVarLong(), in.readLong()),
                 in.readBoolean(),
                 new Tenant(in.readString(), readMap(in)),
-                in.readBoolean(),
+                Traffic.valueOf(in.readString()),
                 readMap(in),
                 RunInputs.readFrom(in));
     }

@@ -209,7 +209,7 @@ final class Forwarder {
                         query.scope().snapshot().stamp(),
                         run.mayMove(),
                         query.running().tenant(),
-                        query.running().isAmongSmallOnes(),
+                        query.running().traffic(),
                         changedRouteSettings(query.scope()),
                         inputs)
                 .encode();

@@ -132,7 +132,7 @@ final class PeerRuns {
     }
 
     private OwnerReply compute(QueryPlan plan, Scope scope, Cancellation caller) {
-        var running = new RunningQuery(scope.run.account(), scope.run.amongSmallOnes(), caller);
+        var running = new RunningQuery(scope.run.account(), scope.run.traffic(), caller);
         long before = running.workNanos();
         var query = new BoundQuery(plan, scope, scope.run.inputs(), running);
         division.noteComputed(query.requests());

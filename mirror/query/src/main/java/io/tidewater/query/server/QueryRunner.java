@@ -84,7 +84,7 @@ final class QueryRunner implements AutoCloseable {
     private final DescriptionGate description;
     private final SessionRights rights;
     private final Sessions.Entry activity;
-    private final RecentQueries recent = new RecentQueries();
+    private final RecentQueries recent;
     private Instant messageArrival = Instant.EPOCH;
     private Instant transactionStart = Instant.EPOCH;
     private long transactions;
@@ -97,6 +97,7 @@ final class QueryRunner implements AutoCloseable {
         this.client = client;
         this.reads = reads;
         environment = shared.context().environment();
+        recent = new RecentQueries(environment.nanoTime());
         rights = new SessionRights(shared.users(), client, environment, reads::checkWanted);
         conventions = new SessionConventions(
                 client, Description.isAwaited(shared.context().config()), rights::startingSettings);
@@ -286,7 +287,7 @@ final class QueryRunner implements AutoCloseable {
         QueryPlan expected = query.reading().translated().plan();
         Tenant tenant = tenant(expected);
         record.runs(expected.form(), tenant, parameters);
-        var running = new RunningQuery(tenant, recent.areMostlySmall(), () -> {
+        var running = new RunningQuery(tenant, recent.traffic(), () -> {
             reads.checkWanted();
             reads.checkAge(startNanos);
         });
@@ -342,6 +343,9 @@ final class QueryRunner implements AutoCloseable {
                 conventions.noteRead();
             }
             record.worked(running.workNanos() - workedBefore);
+            if (!expected.translation().scans().isEmpty()) {
+                recent.add(running);
+            }
             shared.meters().answered().increment();
             shared.meters().firstRow().record(environment.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             return result;
@@ -354,9 +358,7 @@ final class QueryRunner implements AutoCloseable {
             record.end(0);
             throw failure;
         } finally {
-            if (!expected.translation().scans().isEmpty()) {
-                recent.add(running);
-            }
+            recent.noteBusy(startNanos, environment.nanoTime());
         }
     }
 
