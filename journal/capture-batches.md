@@ -50,5 +50,6 @@ so a wrong database cannot fence the right one.
 
 ## When query nodes serve a batch
 
-`serve_through` reaches a batch in the first entry written at least 300 ms, plus 0.5 µs a row, after the batch was published. The extra is capped at 5 s. Under steady load that is two entries later.
-These constants are estimates of a query node's loading time, not measurements.
+`serve_through` reaches a batch in the first entry written at least 300 ms, plus 0.5 µs for each of its first 500,000 rows and 0.15 µs for each further one, after the batch was published. The extra is capped at 5 s. Under steady load that is two entries later.
+The first two constants are estimates of a query node's loading time. With 0.5 µs for every row, a transaction of 4M rows held all later commits back for 2.5 s, of which 2.3 were this wait.
+The node's thread had loaded it in under 0.8 s of processor time, from a store without latency, and an estimated 0.3 s of those went to other batches. The third constant comes from that.

@@ -1,5 +1,6 @@
 package io.tidewater.capture;
 
+import com.google.common.collect.Comparators;
 import io.tidewater.table.metalog.Watermark;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,7 +9,12 @@ import java.util.Deque;
 /** Decides when query nodes must serve each published batch: late enough that no read waits for it to load. */
 final class ServeSchedule {
     private static final Duration LOAD_TIME_PER_ROW = Duration.ofNanos(500);
-    private static final long MAX_ROWS_WAITED_FOR = 10_000_000;
+
+    /** Beyond so many rows a batch is mostly large files, which load faster. See journal/capture-batches.md. */
+    private static final long FIRST_ROWS = 500_000;
+
+    private static final Duration LOAD_TIME_PER_FURTHER_ROW = Duration.ofNanos(150);
+    private static final Duration LONGEST_LOAD = Duration.ofSeconds(5);
 
     private record Waiting(Watermark watermark, long dueNanos) {}
 
@@ -23,7 +29,10 @@ final class ServeSchedule {
 
     /** A batch of that many rows has just been published. */
     synchronized void published(Watermark head, long rows, long nowNanos) {
-        Duration wait = delay.plus(LOAD_TIME_PER_ROW.multipliedBy(Math.min(rows, MAX_ROWS_WAITED_FOR)));
+        Duration load = LOAD_TIME_PER_ROW
+                .multipliedBy(Math.min(rows, FIRST_ROWS))
+                .plus(LOAD_TIME_PER_FURTHER_ROW.multipliedBy(Math.max(0, rows - FIRST_ROWS)));
+        Duration wait = delay.plus(Comparators.min(load, LONGEST_LOAD));
         waiting.add(new Waiting(head, nowNanos + wait.toNanos()));
     }
 

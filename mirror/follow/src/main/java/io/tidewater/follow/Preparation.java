@@ -45,16 +45,16 @@ final class Preparation {
         MirrorSnapshot head = history.at(caches, history.headBatch());
         List<TableParts> tables =
                 caches.inUse(head::has).stream().map(head::parts).toList();
-        prepare(
-                warmer,
-                tables,
-                Lists.transform(
-                        tables,
-                        table -> table.pending().stream()
-                                .filter(part -> part instanceof Part.Pending pending && pending.through() > after)
-                                .map(Part.class::cast)
-                                .toList()));
+        List<List<Part>> added = tables.stream()
+                .map(table -> table.pending().stream()
+                        .filter(part -> part instanceof Part.Pending pending && pending.through() > after)
+                        .map(Part.class::cast)
+                        .toList())
+                .toList();
+        fetch(warmer, tables, added);
+        // Every tenant's query waits for this, and a large batch may be served before the rest is done.
         caches.slices().follow(head);
+        decode(warmer, tables, added);
         mask(warmer, history, Math.max(after + 1, history.servedBatch()));
         return true;
     }
@@ -110,7 +110,8 @@ final class Preparation {
                     .filter(part -> !known.contains(part.identity()))
                     .toList());
         }
-        prepare(warmer, tables, added);
+        fetch(warmer, tables, added);
+        decode(warmer, tables, added);
         tables.forEach(warmer::fetchDeletes);
         warmer.fetchRuns(tables);
         // The first pass takes long enough for further batches to arrive.
@@ -120,12 +121,15 @@ final class Preparation {
         }
     }
 
-    private void prepare(Warmer warmer, List<TableParts> tables, List<List<Part>> added) {
+    private void fetch(Warmer warmer, List<TableParts> tables, List<List<Part>> added) {
         List<CachedFile> files = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             files.addAll(Lists.transform(added.get(i), caches.view(tables.get(i).table())::file));
         }
         warmer.fetch(files);
+    }
+
+    private static void decode(Warmer warmer, List<TableParts> tables, List<List<Part>> added) {
         for (int i = 0; i < tables.size(); i++) {
             warmer.decode(tables.get(i).table(), added.get(i));
         }
