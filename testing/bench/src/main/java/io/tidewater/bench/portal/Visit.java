@@ -16,9 +16,10 @@ import java.util.function.Predicate;
  * What {@link Visitors} met during one stretch of load.
  *
  * @param answers some of them in full, to be checked
+ * @param answeredPerSecond while queries were still being sent
  * @param collapsed whether the server fell so far behind that the load ended early
  */
-public record Visit(List<Sample> samples, List<Answer> answers, boolean collapsed) {
+public record Visit(List<Sample> samples, List<Answer> answers, long answeredPerSecond, boolean collapsed) {
     /**
      * @param waitNanos from when the query was due
      * @param serviceNanos its time on a connection

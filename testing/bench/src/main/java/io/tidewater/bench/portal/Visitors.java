@@ -93,6 +93,8 @@ public final class Visitors {
         double end = length.toMillis() / 1e3;
         Queue<Visit.Sample> samples = new ConcurrentLinkedQueue<>();
         Queue<Visit.Answer> answers = new ConcurrentLinkedQueue<>();
+        var answered = new AtomicInteger();
+        var answeredInTime = new AtomicInteger();
         double ended = visit(new Site() {
             @Override
             public double rate(double seconds) {
@@ -101,6 +103,7 @@ public final class Visitors {
 
             @Override
             public boolean isOpen(double seconds, int unanswered) {
+                answeredInTime.set(answered.get());
                 return seconds < end && unanswered < COLLAPSE_SECONDS * (rate + audience.analysesPerSecond);
             }
 
@@ -117,13 +120,16 @@ public final class Visitors {
                     long wait = System.nanoTime() - page.due;
                     samples.add(new Visit.Sample(
                             request.template(), page.tenant, wait, exchange.nanos(), failure(exchange.reply(), wait)));
-                    if (keeps && exchange.reply() instanceof Reply.Rows rows) {
-                        answers.add(new Visit.Answer(request, rows));
+                    if (exchange.reply() instanceof Reply.Rows rows) {
+                        answered.incrementAndGet();
+                        if (keeps) {
+                            answers.add(new Visit.Answer(request, rows));
+                        }
                     }
                 };
             }
         });
-        return new Visit(List.copyOf(samples), List.copyOf(answers), ended < end);
+        return new Visit(List.copyOf(samples), List.copyOf(answers), Math.round(answeredInTime.get() / ended), ended < end);
     }
 
     /** Returns, once all queries have ended, after how many seconds the site closed. */

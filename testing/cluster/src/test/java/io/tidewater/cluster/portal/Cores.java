@@ -34,6 +34,25 @@ record Cores(int first, int last) {
                 / TICKS_PER_SECOND;
     }
 
+    /** The resident memory of a process and its children, with each shared page divided among them. */
+    static long megabytesUsedBy(ProcessHandle process) {
+        return Stream.concat(Stream.of(process), process.children())
+                        .mapToLong(Cores::kilobytes)
+                        .sum()
+                >> 10;
+    }
+
+    private static long kilobytes(ProcessHandle process) {
+        try {
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "smaps_rollup")).stream()
+                    .filter(line -> line.startsWith("Pss:"))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException _) {
+            return 0; // It has just ended.
+        }
+    }
+
     private static double ticks(ProcessHandle process) {
         try {
             String stat = Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"));

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 final class Meter implements AutoCloseable {
     private static final int ANALYSTS = 32;
     private static final int LARGEST = 100;
-    private static final int LAG_PROBES = 5;
+    private static final Duration BETWEEN_PROBES = Duration.ofMillis(200);
 
     private record Reading(long nanos, long transactions, double serverSeconds, double otherSeconds) {}
 
@@ -63,13 +63,16 @@ final class Meter implements AutoCloseable {
                 name,
                 rate,
                 visit.collapsed(),
+                visit.answeredPerSecond(),
                 visit.failures(),
                 rounded(1000 * cpu / (double) Math.max(1, visit.answered())),
                 rounded(cpu / seconds),
                 rounded((after.otherSeconds - before.otherSeconds) / seconds),
                 Math.round((double) (after.transactions - before.transactions) / seconds),
                 rounded(lag.join()),
+                Cores.megabytesUsedBy(server.process()),
                 visit.waits(ofTenant),
+                visit.waits(ofTenant.and(sample -> sample.failure().isEmpty())),
                 visit.waits(ofTenant.and(sample -> sample.tenant() <= LARGEST)),
                 visit.waits(ofTenant.and(sample -> sample.template().isNovel())),
                 visit.waits(ofTenant.negate()),
@@ -84,10 +87,9 @@ final class Meter implements AutoCloseable {
     private double worstLag(Duration length) {
         long start = System.nanoTime();
         double worst = 0;
-        for (int i = 1; i <= LAG_PROBES && System.nanoTime() - start < length.toNanos(); i++) {
-            long due = start + length.toNanos() * i / (LAG_PROBES + 1);
-            Environment.SYSTEM.sleep(Duration.ofNanos(Math.max(0, due - System.nanoTime())));
+        while (System.nanoTime() - start < length.toNanos()) {
             worst = Math.max(worst, lag(length));
+            Environment.SYSTEM.sleep(BETWEEN_PROBES);
         }
         return worst;
     }

@@ -42,6 +42,7 @@ final class PortalBenchmark implements Callable<Integer> {
     }
 
     enum Event {
+        OVERLOAD,
         RESTART,
         GIANT,
         BACKLOG
@@ -86,8 +87,11 @@ final class PortalBenchmark implements Callable<Integer> {
     @Option(
             names = "--events",
             split = ",",
-            description = "What then befalls the mirror, at the last step's rate: restart, giant or backlog.")
+            description = "What then befalls the mirror, at the last step's rate: overload, restart, giant or backlog.")
     List<Event> events = List.of();
+
+    @Option(names = "--overload", description = "The overload is so many times the last step's rate.")
+    double overload = 2.5;
 
     @Option(names = "--giant-rows", description = "The size of the giant transaction.")
     long giantRows = 5_000_000;
@@ -106,6 +110,9 @@ final class PortalBenchmark implements Callable<Integer> {
 
     @Option(names = "--connections", description = "In the tenants' pool.")
     int connections = 128;
+
+    @Option(names = "--checked", description = "The mirror's answers that are checked for each step.")
+    int checked = 300;
 
     @Option(names = "--seed")
     long seed = 1;
@@ -173,17 +180,20 @@ final class PortalBenchmark implements Callable<Integer> {
         primary.load();
         Path clusterFolder = Files.createTempDirectory("tidewater-portal");
         try (var mirror = new Mirror(clusterFolder, primary, mirrorSettings());
-                var replay = new Replay(primary)) {
+                var replay = new Replay(primary, checked)) {
             mirror.restartQueryNode(cores().launcher());
             try (Meter meter = meter(primary, mirror, replay::keep)) {
                 climb(primary, meter);
                 for (Event event : events) {
                     switch (event) {
+                        case OVERLOAD -> overload(primary, meter);
                         case RESTART -> restart(primary, mirror, meter);
                         case GIANT -> giant(primary, meter);
                         case BACKLOG -> backlog(primary, mirror, meter);
                     }
                 }
+                // They only shorten the check.
+                primary.run(portal().replicaIndexes());
                 tour(primary, mirror, meter, checks);
             }
             replay.check(checks);
@@ -198,6 +208,15 @@ final class PortalBenchmark implements Callable<Integer> {
             for (int rate : rates) {
                 report(meter.step("Steady", rate, duration));
             }
+        }
+    }
+
+    private void overload(Primary primary, Meter meter) throws IOException {
+        int rate = (int) (overload * rates.getLast());
+        try (var _ = primary.write(commits)) {
+            report(meter.step("As an overload begins", rate, duration));
+            report(meter.step("Overloaded", rate, duration));
+            report(meter.step("Just after the overload", rates.getLast(), duration));
         }
     }
 

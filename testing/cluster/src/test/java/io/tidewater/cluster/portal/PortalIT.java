@@ -121,7 +121,7 @@ class PortalIT {
     void answersUnderWritesAreRightAtTheirPositions() throws IOException, SQLException {
         var checks = new Checks();
         var visitors = new Visitors(TEMPLATES, Visitors.Audience.everyone(TENANTS), 1, 1);
-        try (var replay = new Replay(primary)) {
+        try (var replay = new Replay(primary, 300)) {
             mirror.cluster().awaitPostgres();
             try (Pools pools = mirror.address().connect(8, 2, PATIENCE);
                     var _ = primary.write(30)) {

@@ -15,12 +15,12 @@ import org.postgresql.replication.LogSequenceNumber;
  * log up to an answer's position, and is asked there. It shares nothing with the mirror.
  */
 final class Replay implements AutoCloseable {
-    private static final int MOST_AT_A_POSITION = 300;
-
+    private final int mostAtAPosition;
     private final TestPostgres copy;
     private final List<List<Visit.Answer>> kept = new ArrayList<>();
 
-    Replay(Primary primary) {
+    Replay(Primary primary, int mostAtAPosition) {
+        this.mostAtAPosition = mostAtAPosition;
         copy = primary.postgres().baseBackup("--write-recovery-conf", "--create-slot", "--slot=replay");
         copy.configure("recovery_target_inclusive = off", "recovery_target_action = pause");
     }
@@ -29,7 +29,7 @@ final class Replay implements AutoCloseable {
     void keep(Visit visit) {
         List<Visit.Answer> answers = visit.answersAtOnePosition();
         if (!answers.isEmpty()) {
-            kept.add(answers.stream().limit(MOST_AT_A_POSITION).toList());
+            kept.add(answers.stream().limit(mostAtAPosition).toList());
         }
     }
 

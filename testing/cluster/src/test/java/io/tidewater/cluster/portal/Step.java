@@ -8,20 +8,25 @@ import java.util.Map;
  * The figures of one stretch at one rate.
  *
  * @param cpuMsPerQuery all of the server's CPU, following the writes included, for each answered query
- * @param lagSeconds the longest that one of a few commits took to show
+ * @param lagSeconds the longest that a commit took to show, of a series with hardly a gap
+ * @param residentMegabytes the server's memory at the end, with its children's. What they share counts once
+ * @param answered the tenants' queries that did not fail
  * @param largest tenants 1 to 100, who are among {@code tenants} too
  */
 record Step(
         String name,
         int qps,
         boolean collapsed,
+        long answeredPerSecond,
         Map<String, Long> failed,
         double cpuMsPerQuery,
         double serverCoresBusy,
         double otherNodesCoresBusy,
         long commitsPerSecond,
         double lagSeconds,
+        long residentMegabytes,
         Spread tenants,
+        Spread answered,
         Spread largest,
         Spread novel,
         Spread analysts,
@@ -29,8 +34,8 @@ record Step(
 
     String describe() {
         return """
-                %s, %,d queries/s%s: %.2f ms of CPU each, %.1f cores and %.1f in other nodes, %,d commits/s, lag %.1f s, failed %s
-                  tenants   %s
+                %s, %,d queries/s%s: %.2f ms of CPU each, %.1f cores and %.1f in other nodes, %,d commits/s, lag %.1f s, %,d MB, failed %s
+                  tenants   %s%s
                   largest   %s
                   novel     %s
                   analysts  %s
@@ -43,8 +48,10 @@ record Step(
                         otherNodesCoresBusy,
                         commitsPerSecond,
                         lagSeconds,
+                        residentMegabytes,
                         failed,
                         tenants,
+                        failed.isEmpty() ? "" : "; %,d answered a second, %s".formatted(answeredPerSecond, answered),
                         largest,
                         novel,
                         analysts,
