@@ -46,7 +46,7 @@ The first was stopped before its restart had been measured or any answer checked
 
 - **Small queries still queue in an overload.** The node answered about 12,000 a second, stayed fresh and refused none. A full pool looks just like clients that each wait for their answer, and refusing those costs throughput, so this was left.
 - **Warming up is mostly compiling.** On a busy machine the optimising compiler took 118 s of processor time in a node's first 90 s.
-  With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9` it took 67 s, but the whole node took no less. They are not used.
+  With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9` it took 67 s, but the whole node took no less. [On a quiet machine](warming-up.md) the last three did help.
 
 ## Memberships
 
