@@ -53,3 +53,27 @@ The steps ran in this order, once each, and the compiler may still have been at 
 
 Lag stayed under a second. The rule held the costly queue at eight, but **it did not make waits short here**: about 95 small queries then waited for the two cores themselves.
 It should do more where large tenants take most of the time, as at 20M rows. That has not been measured.
+
+## Small queries at the door
+
+A full pool looks like clients that each wait for their answer, and refusing those only costs throughput. But a pool's connections have been idle before, and a load generator's never are.
+
+| option | objection |
+|---|---|
+| Refuse any small query that finds a long queue | pgbench with 128 clients would fail, though it waits 10 ms. |
+| Judge a connection by whether it is idle now | A pool that reuses its newest connection keeps those busy even while refusals work. |
+| **Refuse on connections that have once had time to spare, and give up if the refusals do not drain the queue** | A pool that is overloaded from its first second is not helped. |
+
+A tester (a model) offered a node on one starved core 2.2 times its capacity. Refusals began after 8 to 12 s, the pool's queue then drained, and the median wait fell from over 4 s to 10 ms. Throughput under those refusals was not measured.
+
+On 8 quiet cores, in steps of 10 or 12 s, the rule hardly acted. Lag stayed at 1.2 s or less.
+
+| rows | offered a second | answered | median wait | p99 in the next step, at the target rate |
+|---|---|---|---|---|
+| 20M | 10,000 | 9,500; 9,700 | 0.2; 0.5 s | 44 ms |
+| 2M | 20,000 | 15,100; 16,300 | 2.3; 1.5 s | 18 ms |
+| 2M | 30,000 | 14,900; 16,400 | 5.0; 4.6 s | 27 ms |
+
+A query of 0.3 ms runs to its end once its thread has a core, so the queue stands in the sockets, where no gate sees it.
+Counting the sockets that had unread input made the rule act, and **was not kept**. On two cores of a busy machine that answered at least 3,500 small queries a second, 7,000 were offered. Answers fell to between 1,400 and 3,200, and still waited 0.3 to 0.5 s.
+Such a refusal cost about half of an answer. Translating took 28% of the node, binding 6%, stack traces 4% and looking at the sockets 5%. It would have to come before the statement is translated.

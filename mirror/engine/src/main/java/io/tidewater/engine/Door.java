@@ -23,7 +23,7 @@ final class Door {
         FUTILE
     }
 
-    /** For each query that is let in. A refusal costs about a sixth of an answer. */
+    /** For each query that is let in. Queries that queue for a place are slow, so a refusal costs far less than an answer. */
     static final int MOST_REFUSALS = 4;
 
     static final int TICKS_PER_ROUND = 20;
