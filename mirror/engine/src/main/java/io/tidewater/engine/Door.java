@@ -45,7 +45,9 @@ final class Door {
 
     boolean admits(Tenant tenant) {
         int ahead = counted.get() + Math.max(0, waiting.getOrDefault(tenant, 0) - TENANTS_SHARE);
-        boolean admits = state != State.NARROW || ahead < PoolOverload.MAX_WAITING || refused.get() >= MOST_REFUSALS * admitted.get();
+        boolean admits = state != State.NARROW
+                || ahead < PoolOverload.MAX_WAITING
+                || refused.get() >= MOST_REFUSALS * admitted.get();
         (admits ? admitted : refused).incrementAndGet();
         return admits;
     }

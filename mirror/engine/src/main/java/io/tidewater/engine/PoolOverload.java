@@ -123,7 +123,9 @@ final class PoolOverload {
         }
         spared.keySet().retainAll(queues.keySet());
         queues.forEach((user, queue) -> {
-            List<Waiter> pooled = queue.stream().filter(waiter -> waiter.traffic == Traffic.POOLED).toList();
+            List<Waiter> pooled = queue.stream()
+                    .filter(waiter -> waiter.traffic == Traffic.POOLED)
+                    .toList();
             int left = pooled.size() - costlyBeyondTheirShare(pooled).size();
             if (spared.computeIfAbsent(user, _ -> new StandingQueue()).standsOnAverage(nanos, left, patienceNanos)) {
                 doors.computeIfAbsent(user, _ -> new Door());

@@ -129,7 +129,8 @@ public final class Visitors {
                 };
             }
         });
-        return new Visit(List.copyOf(samples), List.copyOf(answers), Math.round(answeredInTime.get() / ended), ended < end);
+        return new Visit(
+                List.copyOf(samples), List.copyOf(answers), Math.round(answeredInTime.get() / ended), ended < end);
     }
 
     /** Returns, once all queries have ended, after how many seconds the site closed. */
