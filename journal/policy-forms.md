@@ -32,3 +32,18 @@ A question is a query of its own. It is asked once for each run, however many ta
 | `char(n)` | Equality pads the other side, and leaves the column as it is stored. | `citext` and `numeric` without a scale have several stored forms of one value, so they need an index on a computed key. |
 | `(SELECT role …) >= 'editor'`, `count(*) > 0` | If the condition fails when the subquery meets no row, it narrows as `EXISTS` does. At 2M rows that panel had a median of 24 ms, where the others had 1 to 1.6. | |
 | A cold child of a UUID parent | Nothing. At 3M rows its links were a fifth of the samples in loading slices. | Skipping links as for integers. Apply would have to compare the keys themselves, since two can share a code. |
+
+## What row security costs
+
+Kestrel at `10b70d3d`, with 2M rows, 10,000 tenants and 1,000 commits a second, on one node of 8 virtual AMD EPYC cores with 8 GB. Four clients took turns to send the same pages at 3,000 queries a second, without analysts.
+Each had 12 steps of 2.5 s in rotating order, after 105 s of warm-up. Another cluster ran on other cores of that machine for the first third or so of the steps.
+
+| variant | ms of the node's CPU for a query | its steps |
+|---|---|---|
+| Filters by hand, as the owner, each query alone | 0.49 | 0.38 to 0.62 |
+| The same within `BEGIN; SELECT set_config(…); …; COMMIT` | 0.54 | 0.41 to 0.71 |
+| Policies and filters | 0.55 | 0.44 to 0.71 |
+| Policies alone | 0.60 | 0.45 to 0.77 |
+
+Against the second row that is 1.02 and 1.10 times, where the target is 1.1. Each mean has a standard error of about 0.03 ms, so the run does not settle the second ratio.
+An earlier one, with four steps of 6 s at 2,000 a second, gave 1.07 and 1.30. The clearest difference is in queries of a new form, which took 0.6 to 2 ms longer under policies.
