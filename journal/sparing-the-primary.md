@@ -52,6 +52,20 @@ The backend's CPU for each insert, in pipelined transactions of 24, as the media
 
 PostgreSQL parses a `WHEN` for each statement. What is left is the cost of calling any PL/pgSQL trigger, and only a trigger works while Tidewater is down. Capture moves the constant, which lies at most half way to the bound. A setting of the session could have held it, but any role can change one. No table's trigger changes, so an upgrade locks no table.
 
+A later round measured the CPU that each form adds to an insert of 11 µs, as the median of 61 alternating rounds:
+
+| trigger | 18 | 18, as another role | 15 | 15, as another role |
+|---|---|---|---|---|
+| As above | 3.2 | 3.4 | 3.4 | 5.1 |
+| `STABLE`, so that it takes no snapshot | 3.2 | 3.5 | 3.4 | 4.9 |
+| **Also reads `max_slot_wal_keep_size` only after a reload** | 2.6 | 2.5 | 2.4 | 4.6 |
+| Also without `SECURITY DEFINER` | 2.4 | 2.4 | 2.4 | 3.1 |
+| An empty function | 1.9 | 1.8 | 2.3 | 2.1 |
+
+`STABLE` gains nothing in one session. We kept it because a snapshot costs more beside many writers, which we did not measure. The form that was built also compares the server's start, since a promoted standby may have loaded other settings earlier.
+
+Without `SECURITY DEFINER`, a `REVOKE … FROM PUBLIC` across all schemas would fail every write of the application. A trigger that is disabled while the mirror is near needs someone to enable it while Tidewater is down. So the floor is an empty function, which alone costs transactions of 24 statements about a tenth. With pgbench on 8 cores of an EPYC, they kept 0.83 of their rate before, and 0.89 and at least 0.9 in two runs after. **The aim of 0.9 is not reliably met.** One-row updates meet it.
+
 ## Ten thousand tables
 
 Each has 100 rows, and shares its name with 999 in other schemas.

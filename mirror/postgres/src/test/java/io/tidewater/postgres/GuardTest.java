@@ -214,6 +214,23 @@ class GuardTest extends OnEachVersion {
     }
 
     @Test
+    void aLowerLimitOfTheServerEndsTheHeadroomWhileCaptureIsDown() throws IOException {
+        rig.start();
+        String near = "SELECT %s.may_be_near_bound()".formatted(awaitHeadroom());
+        rig.stopCapture();
+        try {
+            rig.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '96MB'", "SELECT pg_reload_conf()");
+            Eventually.until(
+                    "it is in force",
+                    () -> rig.query("SHOW max_slot_wal_keep_size").contains("96MB"));
+
+            assertThat(rig.query(near)).containsExactly("t");
+        } finally {
+            rig.sql("ALTER SYSTEM RESET max_slot_wal_keep_size", "SELECT pg_reload_conf()");
+        }
+    }
+
+    @Test
     void captureGoesOnWhileAnEventTriggerForbidsMoreHeadroom() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
         rig.start();

@@ -33,8 +33,12 @@ DECLARE
   body text;
 BEGIN
   LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
-  SELECT format('SELECT pg_catalog.pg_lsn_ge(pg_catalog.pg_current_wal_lsn(), %L) OR pg_catalog.textne(pg_catalog.current_setting(%L), %L)',
-    coalesce(min(since - (since - '0/0') % (bound / 8 + 1) + bound / 2), '0/0'), 'max_slot_wal_keep_size', kept) INTO body
+  -- Reading a setting is the dearest part, so only a session that may have other settings than this one does it.
+  SELECT format('SELECT pg_catalog.pg_lsn_ge(pg_catalog.pg_current_wal_lsn(), %L)' ||
+      ' OR (pg_catalog.timestamptz_gt(pg_catalog.pg_conf_load_time(), %L) OR pg_catalog.timestamptz_ne(pg_catalog.pg_postmaster_start_time(), %L))' ||
+      ' AND pg_catalog.textne(pg_catalog.current_setting(%L), %L)',
+    coalesce(min(since - (since - '0/0') % (bound / 8 + 1) + bound / 2), '0/0'),
+    to_json(pg_conf_load_time()) #>> '{}', to_json(pg_postmaster_start_time()) #>> '{}', 'max_slot_wal_keep_size', kept) INTO body
   FROM pg_get_replication_slots(), LATERAL (VALUES (confirmed_flush_lsn, (@mirror@.settings() ->> 'max_backlog')::bigint),
     (restart_lsn, nullif(pg_size_bytes(kept), -1) / 2)) bounds(since, bound)
   WHERE slot_name = '@mirror@';
@@ -67,7 +71,8 @@ BEGIN
 END $$;
 
 -- This runs for every statement that writes. Setting a search path would nearly double its cost, so it uses none.
-CREATE OR REPLACE FUNCTION @mirror@.guard () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- As STABLE it takes no snapshot of its own.
+CREATE OR REPLACE FUNCTION @mirror@.guard () RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
 BEGIN
   IF @mirror@.may_be_near_bound() THEN PERFORM @mirror@.keep_bound(); END IF;
   RETURN NEW;
