@@ -29,6 +29,7 @@ import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.RowLimit;
+import io.tidewater.postgres.rows.RowSearch;
 import io.tidewater.postgres.rows.StoredRows;
 import io.tidewater.postgres.rows.StreamWaits;
 import io.tidewater.postgres.rows.ValueDecoder;
@@ -153,10 +154,8 @@ final class LogFollower implements AutoCloseable {
         this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper, new Published());
         this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
         this.readers = readers;
-        this.ddl = new InPlaceDdl(
-                catalog,
-                new StoredRows(environment, mirrorWriter, waits, this::atLastCommit),
-                housekeeper::announceView);
+        var stored = new StoredRows(environment, mirrorWriter, waits, this::atLastCommit);
+        this.ddl = new InPlaceDdl(catalog, stored, housekeeper::announceView);
         boolean binary = !hints.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
         this.auditor = new SourceAuditor(
@@ -178,6 +177,7 @@ final class LogFollower implements AutoCloseable {
                 housekeeper.facts(),
                 lookAhead,
                 sourceValues,
+                new RowSearch(environment, mirrorWriter, waits, stored),
                 RowLimit.of(context.config()),
                 database.messagePrefix(),
                 receipts,

@@ -12,6 +12,7 @@ import io.tidewater.postgres.rows.OmittedValues;
 import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.RowLimit;
 import io.tidewater.postgres.rows.RowScan;
+import io.tidewater.postgres.rows.RowSearch;
 import io.tidewater.postgres.rows.StreamWaits;
 import io.tidewater.postgres.rows.UnfitValueException;
 import io.tidewater.postgres.schema.FunctionChange;
@@ -47,6 +48,7 @@ public final class ChangeDecoder {
     private final FactWriter facts;
     private final LookAhead lookAhead;
     private final SourceValues sourceValues;
+    private final RowSearch search;
     private final String noticePrefix;
     private final Receipts receipts;
     private final StreamWaits waits;
@@ -84,6 +86,7 @@ public final class ChangeDecoder {
             FactWriter facts,
             LookAhead lookAhead,
             SourceValues sourceValues,
+            RowSearch search,
             RowLimit limit,
             String noticePrefix,
             Receipts receipts,
@@ -95,6 +98,7 @@ public final class ChangeDecoder {
         this.lookAhead = lookAhead;
         this.limit = limit;
         this.sourceValues = sourceValues;
+        this.search = search;
         this.scratch = new RowEvents.Scratch(limit);
         this.catalog = catalog;
         this.mirrorWriter = mirrorWriter;
@@ -113,8 +117,17 @@ public final class ChangeDecoder {
 
         @Override
         public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
-            if (!isDiverted && operation == Operation.DELETE && !mayDelete(table)) {
-                return false;
+            if (!isDiverted
+                    && operation == Operation.DELETE
+                    && table.schema().hasRowId()
+                    && !mirrorWriter.indexesRows(table)) {
+                RowSearch.Outcome outcome =
+                        search.delete(table, row.toArray(), () -> lookAhead.deletedRows(table, relations));
+                if (outcome == RowSearch.Outcome.DELETED) {
+                    return true;
+                } else if (!mayIndex(table, outcome == RowSearch.Outcome.INDEX_HELD)) {
+                    return false;
+                }
             }
             if (isDiverted) {
                 copier.change(table, startOfCommit, transaction, operation, row);
@@ -290,14 +303,11 @@ public final class ChangeDecoder {
     }
 
     /**
-     * The first delete from a table without a key takes a resume, to index its rows as of a published commit. Where a resume
-     * would lose much, the table is held or copied instead. Returns false for the copy.
+     * Indexing a table without a key takes a resume, to read its rows as of a published commit. Where that would lose much, or
+     * end in a hold anyway, the table is held or copied instead. Returns false for the copy.
      */
-    private boolean mayDelete(MirroredTable table) {
-        if (!table.schema().hasRowId() || mirrorWriter.indexesRows(table)) {
-            return true;
-        }
-        isDiverted = copier.wouldLoseMuch() && copier.hold(table, RowIndex.WHY_NEEDED);
+    private boolean mayIndex(MirroredTable table, boolean isSlow) {
+        isDiverted = (isSlow || copier.wouldLoseMuch()) && copier.hold(table, RowIndex.WHY_NEEDED);
         return !(isRebuilding.getAsBoolean() && mirrorWriter.startIndexing(table)) || misfit(RowIndex.WHY_NEEDED);
     }
 

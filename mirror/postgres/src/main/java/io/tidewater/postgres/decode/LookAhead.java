@@ -22,12 +22,13 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the messages that are still to come, for the sake of updates that omit values. */
+/** Reads the messages that are still to come, so that the rows that they need can be looked up together. */
 public final class LookAhead {
     /** With keys in no order, a look reads most of the table however few they are. */
     private static final int MAX_CHANGES = 100_000;
 
     private static final int MAX_KEY_BYTES = 4 << 20;
+    private static final int MAX_DELETED_ROWS = 10_000;
 
     /** Takes the coming changes, and returns false to see no more. */
     interface Visitor extends RowEvents.Changes {
@@ -88,6 +89,24 @@ public final class LookAhead {
             }
         });
         return keys;
+    }
+
+    /** The next rows that are deleted from a table without a key. Only a hint. */
+    List<byte[]> deletedRows(MirroredTable table, Map<Long, RelationLayout> known) {
+        List<byte[]> rows = new ArrayList<>();
+        walk(table, Set.copyOf(table.source().leaves()), known, new Visitor() {
+            private long bytes;
+
+            @Override
+            public boolean accept(MirroredTable table, Operation operation, RowWriter row) {
+                if (operation == Operation.DELETE) {
+                    rows.add(row.toArray());
+                    bytes += row.length();
+                }
+                return bytes < MAX_KEY_BYTES && rows.size() < MAX_DELETED_ROWS;
+            }
+        });
+        return rows;
     }
 
     /**

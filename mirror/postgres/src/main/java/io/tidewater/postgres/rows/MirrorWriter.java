@@ -41,6 +41,11 @@ public final class MirrorWriter {
     private final Set<Integer> unsettled = new HashSet<>();
 
     private final Map<Integer, Watcher> watchers = new HashMap<>();
+
+    /** For tables without a key, by id: how many commits came before it last lost rows or was closed or opened. */
+    private final Map<Integer, Long> touched = new HashMap<>();
+
+    private long commits;
     private long nextRowId;
 
     /** Is told of every change to a table with a key. */
@@ -132,10 +137,32 @@ public final class MirrorWriter {
 
     /** For a table without a key whose rows are not {@linkplain #indexesRows indexed}, callers may use it too. */
     public void delete(TableSchema schema, long rowId) {
+        touch(schema);
+        deleteFound(schema, rowId);
+    }
+
+    /** For {@link RowSearch}, which keeps track of its own deletions. */
+    void deleteFound(TableSchema schema, long rowId) {
         deletion.begin(schema.columns().size());
         schema.sourceColumns().forEach(_ -> deletion.addNull());
         deletion.addLong(rowId);
         sink.row(TRANSACTION, schema, Operation.DELETE, deletion.buffer(), 0, deletion.length());
+    }
+
+    private void touch(TableSchema schema) {
+        if (schema.hasRowId()) {
+            touched.put(schema.id(), commits);
+        }
+    }
+
+    /** How many it has passed on. */
+    long commits() {
+        return commits;
+    }
+
+    /** Whether a table without a key still has the rows that it had after so many commits, but for {@link #deleteFound}. */
+    boolean isUntouchedSince(TableSchema schema, long count) {
+        return touched.getOrDefault(schema.id(), -1L) < count;
     }
 
     public void watch(int tableId, Watcher watcher) {
@@ -149,6 +176,7 @@ public final class MirrorWriter {
     public void truncate(MirroredTable table) {
         Optional.ofNullable(watchers.get(table.id())).ifPresent(Watcher::truncated);
         index.clear(table);
+        touch(table.schema());
         sink.truncate(TRANSACTION, table.schema());
     }
 
@@ -157,6 +185,7 @@ public final class MirrorWriter {
         index.committed(position);
         omittedValues.committed(position);
         unsettled.clear();
+        commits++;
     }
 
     /** See {@link ChangeSink#drain}. */
@@ -172,6 +201,7 @@ public final class MirrorWriter {
     /** The rows of a transaction that is still open. Capture stores them in chunks, while other commits pass. */
     public final class Early {
         private final long transaction;
+        private final Map<Integer, TableSchema> truncated = new HashMap<>();
 
         private Early(long transaction) {
             this.transaction = transaction;
@@ -187,6 +217,7 @@ public final class MirrorWriter {
         }
 
         public void truncate(MirroredTable table) {
+            truncated.put(table.id(), table.schema());
             sink.truncate(transaction, table.schema());
         }
 
@@ -204,6 +235,7 @@ public final class MirrorWriter {
 
         /** Makes the rows part of the next commit. */
         public void join() {
+            truncated.values().forEach(MirrorWriter.this::touch);
             sink.merge(transaction, TRANSACTION);
         }
     }
@@ -246,17 +278,20 @@ public final class MirrorWriter {
 
     public void setCopying(MirroredTable table, boolean copying) {
         unsettled.add(table.id());
+        touch(table.schema());
         sink.setCopying(TRANSACTION, table.id(), copying);
     }
 
     /** Tells those who read an earlier feed under this table's name that its rows are void. */
     public void restartFeed(MirroredTable table) {
         unsettled.add(table.id());
+        touch(table.schema());
         sink.truncate(TRANSACTION, table.schema());
     }
 
     public void drop(MirroredTable table) {
         index.clear(table);
+        touched.remove(table.id());
         sink.dropTable(TRANSACTION, table.id());
     }
 }

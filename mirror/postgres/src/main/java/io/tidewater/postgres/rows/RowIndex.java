@@ -29,7 +29,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Finds the id of a row by its content, for tables without a key. It is a cache on local disk, which outlasts a
- * resume; what it lacks is read from the mirror. Most such tables only ever grow, so it covers one only once a row has been deleted from it.
+ * resume; what it lacks is read from the mirror. Most such tables only ever grow, so it covers one only
+ * once a row is deleted from it that {@link RowSearch} does not find.
  */
 public final class RowIndex {
     /** Why a table is held or copied again. */

@@ -226,7 +226,7 @@ public final class StoredRows {
         };
     }
 
-    private Optional<Snapshot> mirror() {
+    Optional<Snapshot> mirror() {
         mirrorWriter.drain();
         return atLastCommit.get();
     }
@@ -256,7 +256,7 @@ public final class StoredRows {
                 .map(it -> new RowScan(environment, it, parts, () -> {}));
     }
 
-    private static long rows(Snapshot mirror, MirroredTable table) {
+    static long rows(Snapshot mirror, MirroredTable table) {
         return schemaIn(mirror, table.id())
                 .map(_ -> mirror.summary(table.id()))
                 .map(summary -> summary.targetRows() + summary.pendingRows())

@@ -46,6 +46,10 @@ public final class StreamWaits {
         this.holder = holder;
     }
 
+    Duration patience() {
+        return patience;
+    }
+
     Holder holder() {
         return holder;
     }

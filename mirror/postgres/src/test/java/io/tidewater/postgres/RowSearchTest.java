@@ -1,0 +1,76 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.testkit.Slow;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deletes from a table without a key that is too large to index in passing. Its first rows come in threes. */
+@Slow
+class RowSearchTest extends OnEachVersion {
+    private static final String ONE_OF =
+            "DELETE FROM log WHERE (tableoid, ctid) = (SELECT tableoid, ctid FROM log WHERE n = %d LIMIT 1);";
+    private static final String ROWS = """
+            INSERT INTO log SELECT n, nullif('t' || n % 5, 't0'), n / 4.0, CASE WHEN n = 2 THEN 'NaN' ELSE n / 3.0::float8 END,
+              md5(n::text)::uuid, jsonb_build_array(n) FROM generate_series(0, 2999) g, LATERAL (SELECT g / 3 AS n) x;""";
+    private static final String FILLER = "INSERT INTO log (n) SELECT generate_series(1000, 120000);";
+
+    private int start() {
+        rig.sql("""
+                CREATE TABLE log (n int, word text, amount numeric, share float8, id uuid, tags jsonb) PARTITION BY RANGE (n);
+                CREATE TABLE low PARTITION OF log FOR VALUES FROM (0) TO (1000); CREATE TABLE rest PARTITION OF log DEFAULT""", ROWS, FILLER);
+        rig.start();
+        return MirrorRig.table(rig.settled(), "log").id();
+    }
+
+    @Test
+    void updatesAndDeletesNeedNoIndex() {
+        int id = start();
+
+        rig.sql(
+                "UPDATE log SET word = 'new' WHERE n < 3",
+                ONE_OF.formatted(5) + "INSERT INTO log (n) VALUES (7);" + ONE_OF.formatted(5),
+                ONE_OF.formatted(5),
+                "UPDATE log SET n = n + 1 WHERE word = 'new'",
+                "ALTER TABLE log ADD later int DEFAULT 1",
+                "DELETE FROM log WHERE n BETWEEN 500 AND 12000");
+        var random = new Random(version);
+        for (int i = 0; i < 20; i++) {
+            int n = 10 + random.nextInt(5);
+            rig.sql(
+                    random.nextBoolean()
+                            ? ONE_OF.formatted(n)
+                            : "UPDATE log SET n = %d WHERE n = %d".formatted(10 + random.nextInt(5), n));
+        }
+
+        assertMirroredAs(id);
+        assertThat(rig.report().gauge("row_index_loads_total")).hasValue(0);
+    }
+
+    /** The mirror's equal rows are gone by then, or there is none. The earlier delete has looked ahead, and found some. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE log;" + ROWS,
+                "TRUNCATE low;" + ROWS,
+                "DELETE FROM log WHERE n = 1; INSERT INTO log (n) VALUES (1);"
+            })
+    void aRowThatCameInTheSameTransactionIsNotMistakenForAnOldOne(String before) {
+        int id = start();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql(ONE_OF.formatted(0), before + ONE_OF.formatted(1));
+
+        rig.startCapture();
+
+        assertMirroredAs(id);
+        assertThat(rig.report().gauge("row_index_loads_total")).hasValue(1);
+    }
+
+    private void assertMirroredAs(int id) {
+        assertThat(MirrorRig.table(rig.settled(), "log").id()).as("no new copy").isEqualTo(id);
+        rig.assertDigestsMatch();
+    }
+}
