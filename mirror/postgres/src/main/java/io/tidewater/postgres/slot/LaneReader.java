@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * standby if there is one that keeps up.
  *
  * <p>Decoding a stretch begins at the slot's restart point, which a long transaction holds back. Stretches then grow,
- * to keep the log from being read over and over.
+ * to keep the log from being read over and over, and a {@link HandOver} lets the stream go on unless rows come too fast for it.
  */
 final class LaneReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LaneReader.class);
@@ -46,6 +46,12 @@ final class LaneReader implements AutoCloseable {
     /** Half of what one stream brings over a network. */
     private static final long BUSY_MESSAGES_PER_SECOND = 60_000;
 
+    /** Past this, the stream falls behind faster than stretches slow down beside a long transaction. */
+    private static final long TOO_MANY_MESSAGES_PER_SECOND = 300_000;
+
+    /** Beside such a transaction, the log grows by about one part in so many of what a lane rereads, while it does so. */
+    private static final int REREADING_SPEED = 4;
+
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration RATE_WINDOW = Duration.ofSeconds(3);
     private static final Duration ADVANCE_INTERVAL = Duration.ofSeconds(2);
@@ -54,7 +60,7 @@ final class LaneReader implements AutoCloseable {
         /** The stream can take over. */
         CALM,
         /** The other server should go on. */
-        HAND_OVER
+        OTHER_SERVER
     }
 
     /** @param stretchBytes their usual size, which is also the backlog that is worth a catch-up */
@@ -67,6 +73,8 @@ final class LaneReader implements AutoCloseable {
     private final MessageQueue queue;
     private final LongSupplier confirmed;
     private final LongAdder standbyStretches;
+    private final OldestWriter oldestWriter = new OldestWriter();
+    private final HandOver handOver;
     private final SourceConnections links;
     private final LaneWatch watch = new LaneWatch();
     private final ExecutorService threads = Executors.newCachedThreadPool(
@@ -74,6 +82,11 @@ final class LaneReader implements AutoCloseable {
 
     private volatile @Nullable Lanes inUse;
     private volatile long reread;
+    private volatile double messagesPerByte;
+
+    /** Where the oldest open transaction was first seen. No restart point gets past it. */
+    private volatile long heldFrom = Long.MAX_VALUE;
+
     private volatile boolean busy;
     private volatile boolean hasStalled;
     private long windowNanos;
@@ -88,7 +101,9 @@ final class LaneReader implements AutoCloseable {
             Intake intake,
             MessageQueue queue,
             LongSupplier confirmed,
-            LongAdder standbyStretches) {
+            LongAdder standbyStretches,
+            HandOver handOver) {
+        this.handOver = handOver;
         this.environment = database.environment();
         this.windowNanos = environment.nanoTime();
         this.database = database;
@@ -100,10 +115,11 @@ final class LaneReader implements AutoCloseable {
         this.links = new SourceConnections(database);
     }
 
-    /** Reads until the stream can take over. Meanwhile it moves the slot itself up to what is confirmed. */
-    void read() throws SQLException, InterruptedException {
+    /** Reads until the stream can take over, and returns how far. Meanwhile it moves the slot itself up to what is confirmed. */
+    long read() throws SQLException, InterruptedException {
         try {
             readOnAnyServer();
+            return readThrough;
         } catch (CancellationException e) {
             if (hasStalled) { // Then it is the catch-up that was closed, and not its reader.
                 throw new SQLException("The catch-up has stalled.", e);
@@ -179,7 +195,9 @@ final class LaneReader implements AutoCloseable {
             for (var next = stretches.take(); next.isPresent(); next = stretches.take()) {
                 Lanes.Decoded stretch = Tasks.await(next.get());
                 reread = stretch.reread();
-                count(lanes.transfer(stretch, intake, queue, watch));
+                long messages = lanes.transfer(stretch, intake, queue, watch);
+                count(messages);
+                messagesPerByte = (double) messages / (stretch.end() - stretch.start());
                 readThrough = stretch.end();
                 standbyStretches.add(standby.isEmpty() ? 1 : 0);
                 if (advancing.isDone()) {
@@ -213,6 +231,9 @@ final class LaneReader implements AutoCloseable {
         private final RestartPoints restartPoints;
         private long next;
         private boolean owed;
+        private long sampledNanos = environment.nanoTime();
+        private long sampledEnd;
+        private double bytesPerSecond;
         private long cutNanos = environment.nanoTime() - PACE.toNanos();
 
         Planner(Lanes lanes, Optional<StandbyLanes> standby, SourceConnection primary, long from, boolean owed) {
@@ -220,6 +241,7 @@ final class LaneReader implements AutoCloseable {
             this.standby = standby;
             this.primary = primary;
             this.restartPoints = new RestartPoints(primary);
+            this.sampledEnd = SlotState.endOfLog(primary);
             this.next = from;
             this.owed = owed;
         }
@@ -229,12 +251,15 @@ final class LaneReader implements AutoCloseable {
             while (true) {
                 TemporarySlot lane = lanes.awaitIdle();
                 long endOnPrimary = SlotState.endOfLog(primary);
+                long room = planHandOver(endOnPrimary) - next;
+                if (room <= 0) {
+                    return Ending.CALM;
+                }
                 if (endOnPrimary - next <= usual) {
                     environment.sleep(
                             Comparators.max(Duration.ZERO, PACE.minusNanos(environment.nanoTime() - cutNanos)));
                     cutNanos = environment.nanoTime();
-                    // Beside a long transaction only the stream reads nothing twice.
-                    long leftToStream = reread > GROWTH * usual ? usual / 2 : busy ? -1 : usual / 16;
+                    long leftToStream = busy ? -1 : reread > GROWTH * usual ? usual / 2 : usual / 16;
                     if (!owed && endOnPrimary - next <= leftToStream && lanes.areIdleBut(1)) {
                         return Ending.CALM;
                     }
@@ -244,25 +269,48 @@ final class LaneReader implements AutoCloseable {
                 if (standby.isPresent()
                         ? standby.get().from(next).isPresent() && end - next <= usual
                         : endOnPrimary - end > usual) {
-                    return Ending.HAND_OVER;
+                    return Ending.OTHER_SERVER;
                 }
-                long size = sizeFor(end - next);
+                long size = end - next >= room && room <= usual ? room : Math.min(room, sizeFor(end - next));
                 if (size == 0) {
                     lanes.release(lane);
                     environment.sleep(POLL);
                     continue;
                 }
-                stretches.accept(lanes.decode(lane, next, next + size));
+                stretches.accept(lanes.decode(lane, next, next + size, mayMoveRestartPoint(next)));
                 next += size;
                 owed = false;
             }
+        }
+
+        /** Returns where stretches must end. Beside a long transaction, only the stream reads nothing twice. */
+        private long planHandOver(long endOfLog) {
+            long usual = options.stretchBytes();
+            long held = oldestWriter.heldBytes(primary, endOfLog);
+            heldFrom = endOfLog - held;
+            long elapsed = environment.nanoTime() - sampledNanos;
+            if (elapsed > RATE_WINDOW.toNanos()) {
+                bytesPerSecond = (endOfLog - sampledEnd) * 1e9 / elapsed;
+                sampledNanos += elapsed;
+                sampledEnd = endOfLog;
+            }
+            if ((held <= usual / 2 && reread <= GROWTH * usual)
+                    || bytesPerSecond * messagesPerByte > TOO_MANY_MESSAGES_PER_SECOND) {
+                handOver.cancel();
+            } else if (handOver.place().isEmpty()) {
+                // A sender passes over log at least half as fast again as the log can grow while it keeps up.
+                handOver.planFor(endOfLog + 2 * Math.max(held, reread));
+            }
+            return handOver.place().orElse(Long.MAX_VALUE);
         }
 
         /** Zero if it is better to wait for more log, or for the other lanes. */
         private long sizeFor(long unread) {
             long usual = options.stretchBytes();
             long shortest = Math.max(usual / 2, reread / 2);
-            boolean follows = busy && reread <= GROWTH * usual && unread >= reread / 4;
+            // Lanes that mostly reread start at even intervals.
+            long leastToFollow = reread / (reread > usual ? REREADING_SPEED * options.lanes() : REREADING_SPEED);
+            boolean follows = busy && unread >= leastToFollow;
             if (unread <= 0 || (unread < shortest && !follows && !lanes.areIdleBut(1))) {
                 return 0;
             }
@@ -272,10 +320,19 @@ final class LaneReader implements AutoCloseable {
         }
     }
 
-    /** Moves the mirror's own slot, which nobody else reads meanwhile, and ends a reading that has stalled. */
+    /** Trying means reading all log since the restart point. */
+    private boolean mayMoveRestartPoint(long place) {
+        return place - options.stretchBytes() <= heldFrom;
+    }
+
+    /** Moves the mirror's own slot, unless a hand-over has it, and ends a reading that has stalled. */
     private void keepAdvancing(String history) {
         while (true) {
-            environment.sleep(ADVANCE_INTERVAL);
+            boolean isStreams = false;
+            for (long i = 0; i < ADVANCE_INTERVAL.dividedBy(PACE); i++) {
+                environment.sleep(PACE);
+                isStreams = handOver.tend();
+            }
             long place = confirmed.getAsLong();
             try (SourceConnection replication = links.connectForReplication(Map.of())) {
                 if (!history.equals(Lanes.historyOf(replication))) {
@@ -287,10 +344,11 @@ final class LaneReader implements AutoCloseable {
                     LaneWatch.endLanes(replication);
                     abort();
                 }
-                if (SlotState.find(replication)
-                        .filter(slot -> slot.confirmed() < place)
-                        .isPresent()) {
-                    LiveStream.skip(replication, "@mirror@", place);
+                if (!isStreams
+                        && SlotState.find(replication)
+                                .filter(slot -> !slot.active() && slot.confirmed() < place)
+                                .isPresent()) {
+                    LiveStream.skip(replication, "@mirror@", place, mayMoveRestartPoint(place));
                 }
             }
         }

@@ -44,7 +44,7 @@ final class Lanes implements AutoCloseable {
      * @param rows at the first of them
      * @param reread how much log before the stretch had to be read as well
      */
-    record Decoded(TemporarySlot lane, CopyStream rows, long end, long reread) {}
+    record Decoded(TemporarySlot lane, CopyStream rows, long start, long end, long reread) {}
 
     private final SourceConnections links;
     private final boolean binary;
@@ -155,16 +155,20 @@ final class Lanes implements AutoCloseable {
         return idle.size() + taken == count;
     }
 
-    /** Must be called for the stretches in their order. */
-    Future<Decoded> decode(TemporarySlot lane, long from, long to) {
+    /**
+     * Must be called for the stretches in their order.
+     *
+     * @param advances see {@link LiveStream#skip}
+     */
+    Future<Decoded> decode(TemporarySlot lane, long from, long to, boolean advances) {
         Future<Long> placed = finding.submit(() -> {
-            skipTo(from);
+            skipTo(from, advances);
             requireHistory(finder.link()); // A promotion ends no connection, and the stretch may reach past it.
             return lane.moveTo(finder);
         });
         finding.execute(() -> {
             try {
-                skipTo(to);
+                skipTo(to, advances);
             } catch (RuntimeException _) {
                 // It shows when the next stretch asks for the same.
             }
@@ -179,13 +183,13 @@ final class Lanes implements AutoCloseable {
             CopyStream rows = lane.link().inPieces(copy);
             checkState(rows.next(), "A copy has no header");
             rows.read(new byte[COPY_HEADER_BYTES], 0);
-            return new Decoded(lane, rows, to, from - restart);
+            return new Decoded(lane, rows, from, to, from - restart);
         });
     }
 
-    private void skipTo(long place) {
+    private void skipTo(long place, boolean advances) {
         if (place != found) {
-            finder = finder.skippedTo(place, connectForReplication());
+            finder = finder.skippedTo(place, connectForReplication(), advances);
             found = place;
         }
     }

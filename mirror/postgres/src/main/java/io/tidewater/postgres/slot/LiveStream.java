@@ -9,35 +9,49 @@ import io.tidewater.postgres.connection.SourceConnection;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.postgresql.copy.CopyDual;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** Reads the slot over the replication protocol, which brings each commit at once but sends each row by itself. */
-final class LiveStream {
+final class LiveStream implements AutoCloseable {
     /** The plugin's message follows a type, two places in the log and a time. */
     private static final int PAYLOAD_OFFSET = 25;
 
     private static final Duration FEEDBACK_INTERVAL = Duration.ofMillis(500);
 
+    /**
+     * @param streaming whether large transactions come while they are open
+     * @param mute whether it confirms nothing
+     */
+    record Form(boolean binary, boolean streaming, boolean mute) {}
+
     private final Environment environment;
+    private final SourceConnection replication;
+    private final StallWatch watch;
+    private final Form form;
     private final CopyDual copy;
     private final CopyStream in;
     private final LongSupplier confirmed;
     private final Gathering gathering = new Gathering();
     private long feedbackNanos;
 
-    LiveStream(SourceConnection replication, long from, boolean binary, boolean streaming, LongSupplier confirmed)
+    /** Brings the commits that start at or after {@code from}. Once made, it owns the connection and the watch. */
+    LiveStream(SourceConnection replication, StallWatch watch, long from, Form form, LongSupplier confirmed)
             throws SQLException {
+        this.replication = replication;
+        this.watch = watch;
+        this.form = form;
         this.environment = replication.environment();
         this.feedbackNanos = environment.nanoTime();
-        this.confirmed = confirmed;
+        this.confirmed = form.mute() ? () -> 0 : confirmed;
         // Commits wait behind a block, and a block is what PostgreSQL gathers in this much memory.
         replication.run("""
                 SELECT set_config(name, least(setting::int, 8192)::text, false) FROM pg_settings
                 WHERE name = 'logical_decoding_work_mem'""");
-        this.copy = start(replication, "@mirror@", from, binary, streaming);
+        this.copy = start(replication, "@mirror@", from, form.binary(), form.streaming());
         this.in = replication.inPieces(copy);
     }
 
@@ -47,8 +61,9 @@ final class LiveStream {
      *
      * @param unused a replication connection that has never streamed, since PostgreSQL ends any second logical stream
      *     without hearing from it
+     * @param advances false to leave the restart point where it is, which reads no log
      */
-    static void skip(SourceConnection unused, String slot, long place) {
+    static void skip(SourceConnection unused, String slot, long place, boolean advances) {
         try {
             CopyDual copy = start(unused, slot, place, false, false);
             confirm(copy, place);
@@ -56,7 +71,9 @@ final class LiveStream {
         } catch (SQLException e) {
             throw new DatabaseException(e);
         }
-        SlotState.advance(unused, slot, place);
+        if (advances) {
+            SlotState.advance(unused, slot, place);
+        }
     }
 
     private static CopyDual start(
@@ -69,15 +86,19 @@ final class LiveStream {
                                 .formatted(slot, LogSequenceNumber.valueOf(from).asString(), binary, streaming)));
     }
 
+    Form form() {
+        return form;
+    }
+
+    /** See {@link StallWatch#stall}. */
+    Optional<String> stall() {
+        return watch.stall();
+    }
+
     /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
-    void readInto(
-            MessageQueue queue,
-            Intake intake,
-            StallWatch watch,
-            BooleanSupplier isOver,
-            BooleanSupplier hasFallenBehind)
+    void readInto(MessageQueue queue, Intake intake, BooleanSupplier isOver, BooleanSupplier hasFallenBehind)
             throws SQLException, InterruptedException {
-        MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
+        MessageQueue.Stalled stalled = this::sendFeedback;
         long askedNanos = environment.nanoTime();
         CopyStream.Progress skipping = () -> {
             watch.heard();
@@ -115,7 +136,8 @@ final class LiveStream {
         return environment.nanoTime() - lastNanos >= FEEDBACK_INTERVAL.toNanos();
     }
 
-    private void sendFeedback() throws SQLException {
+    /** PostgreSQL hangs up unless it gets this now and then. */
+    void sendFeedback() throws SQLException {
         feedbackNanos = environment.nanoTime();
         confirm(copy, confirmed.getAsLong());
     }
@@ -129,5 +151,11 @@ final class LiveStream {
                 .putLong(place);
         copy.writeToCopy(status.array(), 0, status.capacity());
         copy.flushCopy();
+    }
+
+    @Override
+    public void close() {
+        watch.close();
+        replication.close();
     }
 }

@@ -71,6 +71,7 @@ public final class SlotReader implements AutoCloseable {
     private final AtomicLong confirmed = new AtomicLong();
     private final LongAdder catchUps = new LongAdder();
     private final LongAdder failedCatchUps = new LongAdder();
+    private final LongAdder handOvers = new LongAdder();
     private final LongAdder standbyStretches = new LongAdder();
     private final Thread receiver =
             Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
@@ -121,6 +122,11 @@ public final class SlotReader implements AutoCloseable {
         return catchUps.sum();
     }
 
+    /** How often a catch-up has ended in a {@link HandOver}. */
+    public long handOvers() {
+        return handOvers.sum();
+    }
+
     public long stalls() {
         return stalls.sum();
     }
@@ -139,11 +145,10 @@ public final class SlotReader implements AutoCloseable {
             binary &= encoding.isEmpty(); // Only a value's type would tell whether its binary form holds text.
             var intake = new Intake(config, database, queue, encoding);
             while (true) {
-                if (isFarBehind(control)) {
-                    catchUp(control, intake);
+                Optional<LiveStream> opened = isFarBehind(control) ? catchUp(control, intake) : Optional.empty();
+                try (LiveStream stream = opened.isPresent() ? opened.get() : open(control, queue.lastCommit())) {
+                    readLive(stream, control, intake);
                 }
-                SlotState.findUnused(control);
-                readLive(control, intake);
                 queue.loseStreams();
                 if (passesForStandby(control)) {
                     advance(control);
@@ -158,30 +163,41 @@ public final class SlotReader implements AutoCloseable {
         }
     }
 
-    private void readLive(SourceConnection control, Intake intake) throws SQLException, InterruptedException {
-        boolean streaming = mayStream();
+    private LiveStream open(SourceConnection control, long from) throws SQLException {
+        SlotState.findUnused(control);
         // Once it has confirmed anything, such a stream would acknowledge the application's commits, or hold them up.
         boolean mute = passesForStandby(control);
-        long confirmedBefore = SlotState.find(control).map(SlotState::confirmed).orElse(0L);
-        try (SourceConnection replication = links.connectForReplication(STREAM_OPTIONS);
-                var watch = new StallWatch(control, replication, stallPatience())) {
-            var stream =
-                    new LiveStream(replication, queue.lastCommit(), binary, streaming, mute ? () -> 0 : confirmed::get);
-            requireNoGap(control);
-            try {
-                stream.readInto(
-                        queue,
-                        intake,
-                        watch,
-                        () -> !streaming && mayStream(),
-                        () -> isFarBehind(control)
-                                || mute != passesForStandby(control)
-                                || (mute && isWorthAdvancing(confirmedBefore)));
-            } catch (SQLException e) {
-                watch.stall()
-                        .ifPresentOrElse(
-                                this::noteStall, () -> noteFailure(new DatabaseException(e), streaming, control));
+        // Lanes finish the transaction that they are in before a stream for a later place is read.
+        boolean streaming = from > queue.lastCommit() ? from >= streamAfter : mayStream();
+        SourceConnection replication = links.connectForReplication(STREAM_OPTIONS);
+        StallWatch watch = null;
+        try {
+            watch = new StallWatch(control, replication, stallPatience());
+            return new LiveStream(
+                    replication, watch, from, new LiveStream.Form(binary, streaming, mute), confirmed::get);
+        } catch (SQLException | RuntimeException e) {
+            try (replication;
+                    var _ = watch) {
+                throw e;
             }
+        }
+    }
+
+    private void readLive(LiveStream stream, SourceConnection control, Intake intake) throws InterruptedException {
+        LiveStream.Form form = stream.form();
+        long confirmedBefore = requireNoGap(control).confirmed();
+        try {
+            stream.readInto(
+                    queue,
+                    intake,
+                    () -> !form.streaming() && mayStream(),
+                    () -> isFarBehind(control)
+                            || form.mute() != passesForStandby(control)
+                            || (form.mute() && isWorthAdvancing(confirmedBefore)));
+        } catch (SQLException e) {
+            stream.stall()
+                    .ifPresentOrElse(
+                            this::noteStall, () -> noteFailure(new DatabaseException(e), form.streaming(), control));
         }
     }
 
@@ -250,12 +266,10 @@ public final class SlotReader implements AutoCloseable {
      * Anyone can move or replace the slot until a stream holds it. PostgreSQL then starts where the slot stands, and
      * does not say so.
      */
-    private void requireNoGap(SourceConnection control) {
-        if (SlotState.find(control)
+    private SlotState requireNoGap(SourceConnection control) {
+        return SlotState.find(control)
                 .filter(slot -> slot.confirmed() <= queue.lastCommit())
-                .isEmpty()) {
-            throw new ResumeRequest("the replication slot has moved past commits that were not read");
-        }
+                .orElseThrow(() -> new ResumeRequest("the replication slot has moved past commits that were not read"));
     }
 
     /** Changing over means reading again from the restart point, so it must promise to save more than that. */
@@ -277,14 +291,21 @@ public final class SlotReader implements AutoCloseable {
         return (int) Math.min(maxLanes, SlotState.free(control) - 3);
     }
 
-    private void catchUp(SourceConnection control, Intake intake) throws InterruptedException {
+    /** Returns the stream that goes on from its end, if one is open already. */
+    private Optional<LiveStream> catchUp(SourceConnection control, Intake intake) throws InterruptedException {
         catchUps.increment();
         SlotState.findUnused(control);
         var options = new LaneReader.Options(Math.max(1, lanes(control)), binary, catchUpBytes);
-        try (var backlog = new LaneReader(database, options, intake, queue, confirmed::get, standbyStretches)) {
+        try (var handOver = new HandOver(from -> open(control, from));
+                var backlog =
+                        new LaneReader(database, options, intake, queue, confirmed::get, standbyStretches, handOver)) {
             catchingUp = backlog;
-            backlog.read();
+            long readThrough = backlog.read();
             failuresInARow = 0;
+            Optional<LiveStream> opened =
+                    handOver.take(readThrough, stream -> stream.form().streaming() == mayStream());
+            handOvers.add(opened.isPresent() ? 1 : 0);
+            return opened;
         } catch (DatabaseException | SQLException e) {
             failedCatchUps.increment();
             Duration pause = CATCH_UP_RETRY.pauseAfter(++failuresInARow);
@@ -293,6 +314,7 @@ public final class SlotReader implements AutoCloseable {
                     pause.toSeconds(),
                     e.getMessage());
             noCatchUpBeforeNanos = environment.nanoTime() + pause.toNanos();
+            return Optional.empty();
         }
     }
 

@@ -35,11 +35,11 @@ record TemporarySlot(SourceConnection link, String name) {
     }
 
     /** Gives way to a slot at a later place, on a replication connection that has not been used. This one's is closed. */
-    TemporarySlot skippedTo(long place, SourceConnection unused) {
+    TemporarySlot skippedTo(long place, SourceConnection unused, boolean advances) {
         TemporarySlot next = copyOf(unused, name);
         drop();
         link.close();
-        LiveStream.skip(unused, next.name, place);
+        LiveStream.skip(unused, next.name, place, advances);
         checkState(next.confirmed() == place, "The slot %s is not at %s", next.name, place);
         return next;
     }

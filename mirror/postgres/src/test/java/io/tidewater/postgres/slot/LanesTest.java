@@ -37,7 +37,7 @@ class LanesTest {
                 promoted.run("SELECT pg_logical_emit_message(true, 'test', 'another history')");
                 TemporarySlot lane = lanes.awaitIdle();
 
-                assertThatThrownBy(() -> Tasks.await(lanes.decode(lane, lanes.start(), lanes.endOfLog(lane))))
+                assertThatThrownBy(() -> Tasks.await(lanes.decode(lane, lanes.start(), lanes.endOfLog(lane), true)))
                         .isInstanceOf(DatabaseException.class)
                         .hasMessageContaining("does not have the primary's history");
             }
