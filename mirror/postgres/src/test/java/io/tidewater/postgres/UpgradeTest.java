@@ -137,6 +137,27 @@ class UpgradeTest extends OnEachVersion {
     }
 
     /** That release gives each of these tables {@code REPLICA IDENTITY FULL}, which only {@code bag} still needs. */
+    @Test
+    void anInstallationWhoseNotesLackOnlyTheirFilesIsUpdated() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, pin int); INSERT INTO t VALUES (1, 1234)");
+        rig.set("source.exclude_columns", "t.pin");
+        rig.start();
+        rig.stopCapture();
+        String schema = rig.query("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidewater_'")
+                .getFirst();
+        rig.sql(rig.asUnannounced(
+                "ALTER TYPE %1$s.table_note DROP ATTRIBUTE files; COMMENT ON SCHEMA %1$s IS 'older'".formatted(schema)));
+
+        rig.startCapture();
+
+        Eventually.until("notes have their files", () -> !rig.query(
+                        "SELECT 1 FROM pg_attribute WHERE attrelid = '%s.table_note'::regclass AND attname = 'files'"
+                                .formatted(schema))
+                .isEmpty());
+        rig.sql("INSERT INTO t VALUES (2, 1234)");
+        assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1", "2")));
+    }
+
     private void stopUnderTheSecondRelease() throws IOException {
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY, v text, pin int); ALTER TABLE t ALTER v SET STORAGE EXTERNAL",

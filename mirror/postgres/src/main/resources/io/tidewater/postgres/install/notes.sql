@@ -31,10 +31,12 @@ DO $$ BEGIN
     ALTER TYPE @mirror@.table_note ADD ATTRIBUTE came_empty boolean,
       -- The versions of its columns whose DDL a trigger has seen, and that the record lacks.
       ADD ATTRIBUTE witnessed bigint[],
-      -- The files with which its columns were last judged, if the record lacks them.
-      ADD ATTRIBUTE files bigint[],
       -- Every name that it has had while it was excluded, and that its excluded columns have had.
       ADD ATTRIBUTE table_names text[], ADD ATTRIBUTE column_names text[];
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'files') THEN
+    -- The files with which its columns were last judged, if the record lacks them.
+    ALTER TYPE @mirror@.table_note ADD ATTRIBUTE files bigint[];
   END IF;
 END $$;
 
