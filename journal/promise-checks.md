@@ -530,3 +530,26 @@ Five recorders ran side by side, once, at a load of 200 to 340. None found a los
 
 - **D15 failed on 35 feed reads, by a rule from 0.4.0.** In each, the table's name had been dropped or renamed away after the read's bound, and [the manual](../docs/reference/change-feed.md#missed-entries) has such a read fail. None of 1,227 answered feed reads had such a bound. The same record held with that rule, checked both ways.
 - **D7 failed.** Before any fault, a query node turned its clients away since its calls to its peers were slow, and 12 reads lost their connections. The 11 nodes had 8 cores that others used too. That is open.
+
+## New routes and policies before they landed
+
+Each was tried apart from its own tests, on a cluster of small heaps with PostgreSQL 15 or 18 as source and as judge. The machine's load was 60 to 85, so the runs are short and say nothing of speed.
+
+| what | tried | result |
+|---|---|---|
+| Materialized views | 103 random transactions with refreshes, savepoints, prepared commits and swapped names, while capture was paused and killed. Grants, a feed, and a later exclusion. | All 80,084 answers were right. |
+| PL/pgSQL in policies | About 60 bodies, most also as `SECURITY DEFINER`, for four users in both executors | **Showed too much.** A value that nothing read was not computed, so a guard that only raises was skipped. Under a handler that gave all 300 rows where PostgreSQL gives none. Mended before it landed. |
+| Tests, lists and scalar subqueries in policies; `char(n)` | 64 policies, and 1,092 comparisons | No wrong row. `ln(count(*))` in a subquery under `CASE` fails where PostgreSQL answers. |
+| Slices for `OR` and for null tenants | 216 answers of parents and children, under moves and DDL | Held |
+| Groupings that stream in Java | 146 queries of 400,000 rows, 88 of them in Java | None was wrong. One got `53200` from DuckDB. |
+| Privileges while capture is silent | Cursors, prepared statements, views, `as_of`, `applied` and a restarted node | All got `55000`, and reads resumed. |
+| An unseen `USING` | 13 ways to hide one and 10 ordinary migrations, with capture up and down | Nothing leaked, and nothing ordinary was withheld. |
+| Searching a table without a key | 439 transactions with duplicates, odd values and DDL | All 2,884 answers were right. |
+| Handing over to the stream | Three hand-overs beside open and prepared transactions, under pauses and kills | Held |
+| Refusing small queries | A pool of 100 at 2.2 times one core's rate | Only right answers and `53000`. Refusals began after 8 to 12 s. |
+| Shapes in spans, and a node for analyses | 1,202 answers with the thresholds lowered: windows on times, dates, integers and expressions, infinities, NaN, zones, `IN` and policies. The node was paused and killed. | Held. Only part of them came from shapes. |
+| An upgrade from `cb22fb08` | | **Every table left the mirror,** since the notes never got a new attribute. Mended. 0.4.0 takes another step, which added it. |
+
+- **`WorkerTest`'s repeated pause** is as strict as the single one: with the wait for a worker's start taken out, it fails.
+- **The bounds on scans were only read.** No holder of the link waits for one that queues there, a reader's wait checks its cancellation, and a rest lasts 200 ms at most. While sweeps fill the link, other reads ahead go one at a time, and those of a cancelled query still run.
+- **Not tried:** a large tenant's runs by column, in either layout, and the ruling out of their pages, since that run ended at the upgrade. Nor a flooding tenant, a closed loop beside refusals, or the past of a view that was excluded later.

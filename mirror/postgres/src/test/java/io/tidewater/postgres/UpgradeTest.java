@@ -145,15 +145,17 @@ class UpgradeTest extends OnEachVersion {
         rig.stopCapture();
         String schema = rig.query("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidewater_'")
                 .getFirst();
-        rig.sql(rig.asUnannounced(
-                "ALTER TYPE %1$s.table_note DROP ATTRIBUTE files; COMMENT ON SCHEMA %1$s IS 'older'".formatted(schema)));
+        rig.sql(rig.asUnannounced("ALTER TYPE %1$s.table_note DROP ATTRIBUTE files; COMMENT ON SCHEMA %1$s IS 'older'"
+                .formatted(schema)));
 
         rig.startCapture();
 
-        Eventually.until("notes have their files", () -> !rig.query(
-                        "SELECT 1 FROM pg_attribute WHERE attrelid = '%s.table_note'::regclass AND attname = 'files'"
-                                .formatted(schema))
-                .isEmpty());
+        Eventually.until(
+                "notes have their files",
+                () -> !rig.query(
+                                "SELECT 1 FROM pg_attribute WHERE attrelid = '%s.table_note'::regclass AND attname = 'files'"
+                                        .formatted(schema))
+                        .isEmpty());
         rig.sql("INSERT INTO t VALUES (2, 1234)");
         assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1", "2")));
     }
