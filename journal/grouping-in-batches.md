@@ -33,6 +33,20 @@ TPC-H's scans leave most queries under 300,000 rows, so their time is narrowing,
 | `(a.k = b.k AND x) OR (a.k = b.k AND y)` was a cross product in Java, and narrowed no scan. | The shared equality becomes a condition of its own. |
 | `LIKE '%a%b%'` and `length` went byte by byte. | Eight bytes at a time. |
 
+## What it gave
+
+Geometric means of our time over DuckDB's on Parquet, with that of processor time in brackets. Each is one run on 8 of 32 EPYC cores, beside others, with every answer compared. The first column is from [an earlier day](scan-garbage.md#cores), and the last also has G1 and less inlining.
+
+| | `8ddf212a` | `a8af965d` | `74da528c` | target |
+|---|---|---|---|---|
+| TPC-H at scale 1 | 0.94, 0.87 | 0.78 (0.72) | 0.78 (0.64) | 0.5 |
+| The same with a memory cache of 50 MB | 1.51, 1.53 | 1.33 (1.44) | 1.25 (1.32) | 1.0 |
+
+Queries 1 and 15, which are grouped in batches, were among the worst there: 4.7 and 1.9, and then 1.9 and 1.45. They are timed on a new node's second to fourth run. On a shared machine, query 1 fell from 106 ms in such runs to 52 in the next seven, where DuckDB took 164. So the compiler may be the cause, which was not confirmed.
+
+The 22 queries on one table gave 0.81 over 5M rows, in one run on that shared machine, before the other changes. The statistics of floats had 0.59, the grouping by few texts 0.71, the percentile 0.28 and the average of quotients 4.3.
+A run over 10M rows was cut off by its time limit, and one at scale 3 with an en_US database lacked that locale.
+
 ## Fetched bytes
 
 A sweep now fetches into borrowed arrays too. Five queries ran twice with 20 MB of memory cache and 40 MB of disk cache, under async-profiler's `alloc`: the node allocated 693 MB before and 439 after. The fetches' share fell from 266 MB to under 50.
