@@ -190,6 +190,21 @@ class MaterializedViewTest extends OnEachVersion {
                 .noneMatch(line -> line.contains("REPLICA IDENTITY") && line.contains("closed.m"));
     }
 
+    @Test
+    void aViewThatIsLockedWhenCaptureStartsIsMirroredOnceItIsFree() throws IOException, SQLException {
+        rig.sql(SCHEMA);
+        rig.start();
+        rig.stopCapture();
+        try (Connection other = rig.connect();
+                var statement = other.createStatement()) {
+            statement.execute("BEGIN; " + REFRESH);
+            rig.startCapture();
+            rig.awaitProblem("Waiting for a lock on public.m");
+        }
+        Eventually.until("it is described", () -> rig.problems().stream().noneMatch(it -> it.contains("a lock")));
+        rig.assertMirrored();
+    }
+
     private void refreshUntil(String goal, BooleanSupplier reached) {
         Eventually.until(goal, () -> {
             rig.sql(CHANGE.replace("v || 'x'", "random()"), CONCURRENTLY);

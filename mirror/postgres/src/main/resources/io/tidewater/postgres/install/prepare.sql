@@ -155,7 +155,7 @@ CREATE OR REPLACE FUNCTION @mirror@.displace_vacuum (root oid) RETURNS void LANG
 SET
   lock_timeout = '2s' AS $$
 BEGIN
-  IF @mirror@.obstacle(root) IS NULL THEN
+  IF @mirror@.obstacle(root) IS NULL AND NOT @mirror@.is_materialized(root) THEN
     PERFORM @mirror@.hold(root);
     PERFORM @mirror@.run_with(root, 'UPDATE', format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', root::regclass));
   END IF;
