@@ -15,12 +15,18 @@ import io.tidewater.follow.OrderBook.Row;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.index.IndexReader;
 import io.tidewater.scan.slice.Tenants;
+import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import java.time.Duration;
 import java.util.List;
@@ -108,6 +114,17 @@ class LargeTenantsTest {
         assertThat(Scans.rows(scans(node, rowsOf(ORDERS, LARGER, 0), OrderBook.lines(Filter.TRUE))
                         .getLast()))
                 .hasSize(40 + OrderBook.LINES_EACH);
+
+        IndexReader reader = caches(node).indexReader();
+        TableIndex lines = book.index(LINES);
+        List<IndexRun> runs = List.copyOf(lines.runs().values());
+        TableSchema schema = book.written.state().table(LINES).schema();
+        var order = new Predicate.Within(
+                schema.column(OWNER).orElseThrow(), ValueSet.of(ValueOrder.INTEGERS, List.of(new Value.OfLong(6000))));
+        assertThat(reader.pagesOfChildren(runs, order, null).size())
+                .isLessThan(reader.pagesOf(schema, lines.definition(), runs, new Value.OfLong(LARGE))
+                                .size()
+                        / 2);
     }
 
     /** Their times rise by random steps, and take nearly all of their bytes. */

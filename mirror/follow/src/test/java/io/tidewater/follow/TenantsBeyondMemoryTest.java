@@ -29,6 +29,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.slice.Tenants;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.split.Part;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter;
@@ -268,6 +269,33 @@ class TenantsBeyondMemoryTest {
                 .isEqualTo(4);
     }
 
+    @Test
+    void aTableThatIsJoinedToItselfByAValueIsNotIndexedUnderItself() {
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        var sameTime = new ScanRequest(LINES, false, COLUMNS, Filter.TRUE, null, List.of(new SemiJoin(TIME, 1, TIME)));
+        for (long tenant = 1; tenant < TENANTS; tenant++) {
+            List<Scan> scans = scans(node, rowsOf(ORDERS, tenant, 0), lines(Filter.TRUE), sameTime);
+            assertThat(Scans.rows(scans.getLast())).containsAll(Scans.rows(scans.get(1)));
+        }
+        assertThat(wantedAfterUpkeep(node)).noneMatch(request -> request.columnId() == TIME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableThatNamesItsTenantsIsIndexedUnderAParentOnlyIfManyDiffer(boolean many) {
+        book.written.begin();
+        LongStream.range(0, TENANTS)
+                .filter(id -> many || id == TENANTS - 1)
+                .forEach(id -> book.put(INVOICES, new Row(id, LARGE, id)));
+        book.written.publish(0);
+        MirrorFollower node = book.node(AMPLE, AMPLE, null);
+        for (int query = 0; query < 5 * TENANTS; query++) {
+            scans(node, rowsOf(ORDERS, query % TENANTS, 0), sibling(INVOICES));
+        }
+        assertThat(wantedAfterUpkeep(node).stream().anyMatch(request -> request.columnId() == ID))
+                .isEqualTo(many);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {AMPLE, TINY / 10})
     void aTableThatIsJoinedByItsKeyIsReadByItsOwnTenantUntilThatLacksAKey(long cacheBytes) {
@@ -411,6 +439,14 @@ class TenantsBeyondMemoryTest {
             }
         }
         book.written.publish(0);
+    }
+
+    private List<IndexRequest> wantedAfterUpkeep(MirrorFollower node) {
+        caches(node).slices().noteDemand((MirrorSnapshot)
+                node.latest(Database.LIVE).orElseThrow());
+        return caches(node).indexDemand().takeDue().stream()
+                .filter(request -> request.kind() == IndexRequest.Kind.WANT)
+                .toList();
     }
 
     private static ScanRequest sibling(int table) {

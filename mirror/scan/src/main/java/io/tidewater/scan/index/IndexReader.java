@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
+import io.tidewater.base.Work;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.chunk.Chunk;
@@ -109,6 +110,9 @@ public final class IndexReader {
 
     /** A search that reads more pages has them to itself, so they are not kept decoded. */
     private static final int MOST_SHARED_PAGES = 16;
+
+    /** About what a page's decoded description takes. */
+    private static final int DESCRIPTION_BYTES = 768;
 
     private final Storage storage;
     private final Map<Extent, CachedBytes> parts = new ConcurrentHashMap<>();
@@ -271,7 +275,7 @@ public final class IndexReader {
                     bytesOf(part).readAhead(part.indexOffset(), part.indexLength());
                 }
             }
-            narrowed.add(new Search(search.run, matching, search.condition));
+            narrowed.add(new Search(search.run, matching, search.condition, search.referring));
         }
         List<Page> pages = new ArrayList<>();
         for (Search search : narrowed) {
@@ -280,6 +284,7 @@ public final class IndexReader {
                 List<Integer> numbers = new ArrayList<>();
                 addMatching(directory, search.condition, numbers::add);
                 search.narrow(directory, numbers);
+                Work.charge((long) DESCRIPTION_BYTES * numbers.size());
                 for (IndexPage page : directory.pages(numbers)) {
                     pages.add(new Page(search.run, part, page, new PageBounds(page.file())));
                 }

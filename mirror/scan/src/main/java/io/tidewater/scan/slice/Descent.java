@@ -16,6 +16,11 @@ record Descent(SearchedColumn searched, @Nullable Descent above, int parentColum
         return new Descent(tenants, null, 0);
     }
 
+    /** A table that is joined to itself by a value that is no key, such as a category, brings in all tenants' rows that have it. */
+    static boolean leadsNowhere(SearchedColumn child, TableSlices parent, int parentColumnId) {
+        return child.table().equals(parent) && child.column().id() == parentColumnId && !child.leadsKey();
+    }
+
     SearchedColumn top() {
         return above == null ? searched : above.top();
     }

@@ -38,6 +38,9 @@ final class SearchedColumn {
 
     private static final int RECURRING = 3;
 
+    private static final int SIBLING_READS_PER_EXCEPTION = 8;
+    private static final int MOST_SIBLING_READS = 4096;
+
     private final TableSlices table;
     private final Column column;
     private final boolean leadsKey;
@@ -53,6 +56,7 @@ final class SearchedColumn {
     private int loads;
     private long loadedRows;
     private int searches;
+    private int siblingReads;
     private boolean searchedLately;
     private boolean windowsCounted;
     private int idleRounds = Slices.MOST_IDLE_ROUNDS;
@@ -275,6 +279,10 @@ final class SearchedColumn {
      * @param way empty if it is not one to place rows by
      */
     void noteSearchUnder(Supplier<List<Ancestor>> way) {
+        if (siblingReads > 0) {
+            siblingReads = Math.max(0, siblingReads - SIBLING_READS_PER_EXCEPTION);
+            return;
+        }
         List<Ancestor> taken = votesForAncestors < MANY_VALUES ? way.get() : List.of();
         if (!taken.isEmpty()) {
             if (votesForAncestors <= 0) {
@@ -283,6 +291,13 @@ final class SearchedColumn {
             votesForAncestors += taken.equals(ancestors) ? 1 : -1;
         }
         noteSearch();
+    }
+
+    /** A search by this key was served by the table's own tenant column. While nearly all are, the others ask for no index. */
+    void noteReadAsSibling() {
+        if (siblingReads < MOST_SIBLING_READS) {
+            siblingReads++;
+        }
     }
 
     /** Whether another table's column most likely has the same values. */

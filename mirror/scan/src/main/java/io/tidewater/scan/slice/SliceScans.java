@@ -242,7 +242,8 @@ public final class SliceScans {
         if (column == null || !StatementScans.compareAlike(column.column().type(), parentColumn.type())) {
             return Long.MAX_VALUE;
         }
-        if (child.search != null && child.search.columnId() == join.columnId()) {
+        if (Descent.leadsNowhere(column, parent.table, parentColumn.id())
+                || (child.search != null && child.search.columnId() == join.columnId())) {
             return Long.MAX_VALUE;
         }
         if (child.lists(join.columnId())) {
@@ -368,6 +369,7 @@ public final class SliceScans {
                 && !(reference.isServed() && hasAllOf(parent, parentColumn, new Above(place, slice, key.column())))) {
             return false;
         }
+        key.noteReadAsSibling();
         reference.noteSearch(own);
         reference.tenants = parent.tenants;
         add(reference, place, slice);

@@ -66,6 +66,7 @@ final class UnservedSearches {
                 if (parent != null
                         && above != null
                         && column != null
+                        && !Descent.leadsNowhere(column, parent.table, join.otherColumnId())
                         && StatementScans.compareAlike(
                                 column.column().type(),
                                 parent.column(join.otherColumnId()).type())) {
