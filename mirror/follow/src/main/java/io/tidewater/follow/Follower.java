@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -366,6 +367,15 @@ final class Follower {
     }
 
     /** Returns false if there was nothing to do. */
+    boolean fetchBatches() {
+        return current().map(now -> now.preparation.fetchBatches()).orElse(false);
+    }
+
+    CompletableFuture<Void> nextFetch() {
+        return current().map(now -> now.preparation.nextFetch()).orElseGet(CompletableFuture::new);
+    }
+
+    /** The same. */
     boolean warmBatches() {
         return current().map(now -> now.preparation.warmBatches()).orElse(false);
     }

@@ -159,6 +159,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         loop("fetch new changes", () -> {
             CompletableFuture<Void> next =
                     follower.timeline().map(Timeline::nextEntry).orElseGet(CompletableFuture::new);
+            if (!follower.fetchBatches()) {
+                environment.await(next, VERSIONS_PERIOD);
+            }
+        });
+        loop("prepare new changes", () -> {
+            CompletableFuture<Void> next = follower.nextFetch();
             if (!follower.warmBatches()) {
                 environment.await(next, VERSIONS_PERIOD);
             }
@@ -232,6 +238,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         try {
             try {
                 follower.followMetalog(isClient() ? CLIENT_PERIOD : Duration.ZERO);
+                follower.fetchBatches();
                 follower.warmBatches();
             } finally {
                 // Only a newer version can make room for more batches.

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Warms the tables in use for what {@code live} is about to serve: batches ahead of its position, and new versions. */
 final class Preparation {
@@ -24,6 +25,8 @@ final class Preparation {
 
     private final Timeline timeline;
     private final TableCaches caches;
+    private volatile CompletableFuture<Void> nextFetch = new CompletableFuture<>();
+    private volatile long fetchedBatch;
     private long warmedBatch;
     private Set<Integer> warmedTables = Set.of();
 
@@ -31,32 +34,62 @@ final class Preparation {
         this.timeline = timeline;
         caches = timeline.caches();
         warmedBatch = timeline.history().servedBatch();
+        fetchedBatch = warmedBatch;
     }
 
-    /** For one thread at a time. Returns false if there was nothing to do. */
-    boolean warmBatches() {
+    /**
+     * Does what every tenant's query would otherwise wait for, so nothing slower shares its thread. For one thread at a time.
+     * Returns false if there was nothing to do.
+     */
+    boolean fetchBatches() {
         History history = timeline.history();
-        long after = warmedBatch;
-        if (after >= history.headBatch()) {
+        if (fetchedBatch >= history.headBatch()) {
             return false;
         }
-        warmedBatch = history.headBatch();
-        var warmer = new Warmer(caches, BATCH_LIMIT);
         MirrorSnapshot head = history.at(caches, history.headBatch());
+        try {
+            List<TableParts> tables =
+                    caches.inUse(head::has).stream().map(head::parts).toList();
+            new Warmer(caches, BATCH_LIMIT).fetch(files(tables, pendingAfter(fetchedBatch, tables)));
+            caches.slices().follow(head);
+        } finally {
+            fetchedBatch = history.headBatch();
+            CompletableFuture<Void> awaited = nextFetch;
+            nextFetch = new CompletableFuture<>();
+            awaited.complete(null);
+        }
+        return true;
+    }
+
+    CompletableFuture<Void> nextFetch() {
+        return nextFetch;
+    }
+
+    /** Decodes and masks what has been fetched, as scans have lately needed it. Otherwise as {@link #fetchBatches}. */
+    boolean warmBatches() {
+        long through = fetchedBatch;
+        History history = timeline.history();
+        long after = warmedBatch;
+        warmedBatch = through;
+        if (after >= through) {
+            return false;
+        }
+        var warmer = new Warmer(caches, BATCH_LIMIT);
+        MirrorSnapshot head = history.at(caches, Math.max(through, history.servedBatch()));
         List<TableParts> tables =
                 caches.inUse(head::has).stream().map(head::parts).toList();
-        List<List<Part>> added = tables.stream()
+        decode(warmer, tables, pendingAfter(after, tables));
+        mask(warmer, history, Math.max(after + 1, history.servedBatch()), through);
+        return true;
+    }
+
+    private static List<List<Part>> pendingAfter(long batch, List<TableParts> tables) {
+        return tables.stream()
                 .map(table -> table.pending().stream()
-                        .filter(part -> part instanceof Part.Pending pending && pending.through() > after)
+                        .filter(part -> part instanceof Part.Pending pending && pending.through() > batch)
                         .map(Part.class::cast)
                         .toList())
                 .toList();
-        fetch(warmer, tables, added);
-        // Every tenant's query waits for this, and a large batch may be served before the rest is done.
-        caches.slices().follow(head);
-        decode(warmer, tables, added);
-        mask(warmer, history, Math.max(after + 1, history.servedBatch()));
-        return true;
     }
 
     /**
@@ -110,23 +143,23 @@ final class Preparation {
                     .filter(part -> !known.contains(part.identity()))
                     .toList());
         }
-        fetch(warmer, tables, added);
+        warmer.fetch(files(tables, added));
         decode(warmer, tables, added);
         tables.forEach(warmer::fetchDeletes);
         warmer.fetchRuns(tables);
         // The first pass takes long enough for further batches to arrive.
         for (int pass = 0; pass < 2 && timeline.history().canAdopt(version); pass++) {
             History adopted = timeline.history().adopt(version);
-            mask(warmer, adopted, adopted.servedBatch());
+            mask(warmer, adopted, adopted.servedBatch(), adopted.headBatch());
         }
     }
 
-    private void fetch(Warmer warmer, List<TableParts> tables, List<List<Part>> added) {
+    private List<CachedFile> files(List<TableParts> tables, List<List<Part>> added) {
         List<CachedFile> files = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             files.addAll(Lists.transform(added.get(i), caches.view(tables.get(i).table())::file));
         }
-        warmer.fetch(files);
+        return files;
     }
 
     private static void decode(Warmer warmer, List<TableParts> tables, List<List<Part>> added) {
@@ -135,8 +168,8 @@ final class Preparation {
         }
     }
 
-    private void mask(Warmer warmer, History history, long firstBatch) {
-        long lastBatch = Math.min(history.headBatch(), history.servedBatch() + TableView.MASKS_AHEAD);
+    private void mask(Warmer warmer, History history, long firstBatch, long through) {
+        long lastBatch = Math.min(through, history.servedBatch() + TableView.MASKS_AHEAD);
         for (long batch = firstBatch; batch <= lastBatch; batch++) {
             MirrorSnapshot snapshot = history.at(caches, batch);
             caches.inUse(snapshot::has).forEach(tableId -> warmer.mask(snapshot.parts(tableId)));
