@@ -159,6 +159,11 @@ public final class MaintainedQueries implements AutoCloseable {
                 () -> running.stream().mapToLong(KeptShape::bytes).sum());
     }
 
+    /** What the upkeep of all shapes has lately taken. */
+    public double upkeepCores() {
+        return running.stream().mapToDouble(shape -> shape.account.cores()).sum();
+    }
+
     public List<String> problems() {
         return wrong.stream()
                 .map(id -> "Maintained query %d gave another answer than a scan, and is no longer used. This is a bug:"

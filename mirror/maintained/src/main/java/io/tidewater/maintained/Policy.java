@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param commonGap a shape is common if at least one in so many of the node's queries is a run of it
  * @param credit how far a shape's upkeep may exceed what it saves before it is dropped
  * @param checkPause the least time between two answers that are also computed the plain way
+ * @param costlyStep a shape that is seldom asked rests after a step of so long. Each meets all recent row groups, however few its changes.
  */
 public record Policy(
         long memoryBytes,
@@ -25,7 +26,8 @@ public record Policy(
         int commonGap,
         Duration credit,
         Duration checkPause,
-        Builds builds) {
+        Builds builds,
+        Duration costlyStep) {
     /**
      * @param longRows a build of more rows waits for others like it, gives way to an index, and is stored
      * @param threads the most that one build uses
@@ -63,6 +65,7 @@ public record Policy(
                 Duration.ofSeconds(5),
                 // Scans that came more often would be taken for a habit, and every new file be prepared for them.
                 Duration.ofSeconds(15),
-                Builds.USUAL);
+                Builds.USUAL,
+                Duration.ofMillis(10));
     }
 }

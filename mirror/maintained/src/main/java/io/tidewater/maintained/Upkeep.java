@@ -31,6 +31,7 @@ import org.pcollections.TreePMap;
 /**
  * One life of a shape: builds it, and then follows the log on a thread of its own, which nothing waits for but the
  * shape's readers. It takes each batch as soon as the node has it, so a state is usually ready before it is served.
+ * Only one that is seldom asked, and whose steps are costly, rests between them.
  */
 final class Upkeep implements Allowance {
     /** For reads that fixed their position a moment ago. */
@@ -45,6 +46,10 @@ final class Upkeep implements Allowance {
     private static final int MAX_STOPS_FOR_CROWD = 2;
     private static final int BYTES_PER_CHANGED_KEY = 256;
     private static final Duration IDLE_WAIT = Duration.ofMillis(100);
+
+    /** The changes of so long are taken in within a fraction of a second, which the next reader waits for. */
+    private static final Duration REST = Duration.ofSeconds(4);
+
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
 
     /** What the upkeep tells its owner, on its own thread. */
@@ -78,6 +83,7 @@ final class Upkeep implements Allowance {
     private volatile @Nullable String stopped;
     private volatile long lookedNanos;
     private volatile OptionalLong scanningSince = OptionalLong.empty();
+    private volatile CompletableFuture<Void> asked = new CompletableFuture<>();
     private long cpuNanos;
 
     /** @param isLong whether its build would read so many rows that it is to be stored */
@@ -107,6 +113,7 @@ final class Upkeep implements Allowance {
     /** For a read that needs the state at this position. Completes when the states reach or pass it, or never will. */
     CompletableFuture<Void> reaching(Position position) {
         CompletableFuture<Void> reached = awaited.computeIfAbsent(position, _ -> new CompletableFuture<>());
+        asked.complete(null);
         wakeReaders();
         return reached;
     }
@@ -146,6 +153,7 @@ final class Upkeep implements Allowance {
     /** Any thread may call it. */
     synchronized void stop(String reason) {
         stopped = stopped == null ? reason : stopped;
+        asked.complete(null);
     }
 
     /**
@@ -215,10 +223,22 @@ final class Upkeep implements Allowance {
                 Snapshot oldest = outlook.snapshots().getFirst();
                 Optional.ofNullable(states.get(served)).ifPresent(state -> store(state, oldest));
             }
+            long before = cpuNanos;
             account(false);
             if (!filled) {
+                if (cpuNanos - before > policy.costlyStep().toNanos() && reach.rate.perSecond() < Reach.SELDOM) {
+                    rest();
+                }
                 environment.await(outlook.moved(), IDLE_WAIT);
             }
+        }
+    }
+
+    /** Lets changes gather, until a read waits for them. */
+    private void rest() {
+        asked = new CompletableFuture<>();
+        if (awaited.isEmpty()) {
+            environment.await(asked, REST);
         }
     }
 

@@ -20,7 +20,8 @@ class AccountTest {
             100,
             Duration.ofSeconds(5),
             Duration.ZERO,
-            Policy.Builds.USUAL);
+            Policy.Builds.USUAL,
+            Duration.ofDays(1));
 
     private long queries;
     private Account account = new Account(POLICY, () -> queries);

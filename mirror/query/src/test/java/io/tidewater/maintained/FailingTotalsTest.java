@@ -50,7 +50,8 @@ class FailingTotalsTest {
                 0,
                 Duration.ZERO,
                 Duration.ZERO,
-                Policy.Builds.USUAL);
+                Policy.Builds.USUAL,
+                Duration.ofDays(1));
         try (MirrorFollower mirror = history.follower();
                 var node = new ShapedNode(
                         dir, mirror, new MemoryStore(), maintained ? ShapedNode.EAGER : never, Environment.SYSTEM);

@@ -124,6 +124,7 @@ class LargeKeysTest {
                 0,
                 EAGER.credit(),
                 Duration.ofDays(1),
-                EAGER.builds());
+                EAGER.builds(),
+                Duration.ofDays(1));
     }
 }

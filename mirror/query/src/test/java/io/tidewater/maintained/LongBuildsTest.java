@@ -277,6 +277,7 @@ class LongBuildsTest {
                 Integer.MAX_VALUE,
                 Duration.ofDays(1),
                 Duration.ZERO,
-                PIECEMEAL);
+                PIECEMEAL,
+                Duration.ofDays(1));
     }
 }

@@ -322,7 +322,8 @@ class MaintainedQueriesTest {
                         EAGER.commonGap(),
                         EAGER.credit(),
                         Duration.ZERO,
-                        EAGER.builds()));
+                        EAGER.builds(),
+                        Duration.ofDays(1)));
 
         for (int run = 0; run < 4; run++) {
             outcome(live, BY_ACCOUNT, List.of(run));
@@ -462,7 +463,8 @@ class MaintainedQueriesTest {
                 EAGER.commonGap(),
                 credit,
                 Duration.ZERO,
-                EAGER.builds());
+                EAGER.builds(),
+                Duration.ofDays(1));
     }
 
     private void runUntilHit(String sql) {

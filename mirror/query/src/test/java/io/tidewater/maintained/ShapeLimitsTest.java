@@ -53,7 +53,8 @@ class ShapeLimitsTest {
                 EAGER.commonGap(),
                 EAGER.credit(),
                 Duration.ofDays(1),
-                EAGER.builds());
+                EAGER.builds(),
+                Duration.ofDays(1));
         node = new ShapedNode(dir, follower, new MemoryStore(), policy, Environment.SYSTEM);
         live = node.connect("live");
     }

@@ -43,6 +43,10 @@ public final class ShapedNode implements AutoCloseable {
     private final PgServer server;
 
     static Policy eager(Policy.Builds builds) {
+        return eager(builds, Duration.ofDays(1));
+    }
+
+    static Policy eager(Policy.Builds builds, Duration costlyStep) {
         return new Policy(
                 1L << 30,
                 1000,
@@ -53,7 +57,8 @@ public final class ShapedNode implements AutoCloseable {
                 Integer.MAX_VALUE,
                 Duration.ofDays(1),
                 Duration.ZERO,
-                builds);
+                builds,
+                costlyStep);
     }
 
     ShapedNode(Path dir, Mirror mirror, ObjectStore checkpoints, Policy policy, Environment clock) {

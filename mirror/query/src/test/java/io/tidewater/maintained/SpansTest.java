@@ -81,6 +81,33 @@ class SpansTest {
         }
     }
 
+    @Test
+    void aShapeThatRestsTakesInAllItMissedWhenItIsAsked(@TempDir Path dir) throws SQLException {
+        var history = new ShopHistory(new Random(2), 1200);
+        var builds = new Policy.Builds(Long.MAX_VALUE, 1, 1, Duration.ZERO, Duration.ofSeconds(1), 200, 1, 3);
+        var none = new Policy(
+                0, 1, 0, 1, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, Duration.ZERO, builds, Duration.ZERO);
+        var skipped = new AtomicLong();
+        var clock = new SkippingClock(skipped);
+        try (MirrorFollower mirror = history.follower();
+                var node = new ShapedNode(
+                        dir.resolve("a"), mirror, new MemoryStore(), ShapedNode.eager(builds, Duration.ZERO), clock);
+                var scanning = new ShapedNode(dir.resolve("b"), mirror, new MemoryStore(), none, clock);
+                Connection kept = node.connect("live");
+                Connection scanned = scanning.connect("live")) {
+            List<Instant> window = List.of(
+                    Instant.ofEpochSecond(60 * history.minute() - 3000),
+                    Instant.ofEpochSecond(60 * history.minute() + 3000));
+            Eventually.until("twenty answers have come from the shape", () -> {
+                IntStream.range(0, 3).forEach(_ -> history.advance());
+                skipped.addAndGet(Duration.ofSeconds(2).toNanos());
+                assertThat(outcome(kept, QUERIES.get(8), window)).isEqualTo(outcome(scanned, QUERIES.get(8), window));
+                return node.hits() >= 20;
+            });
+            assertThat(node.shapes.problems()).isEmpty();
+        }
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("io.tidewater.maintained.MaintainedDifferentialTest#seeds")
     void everyWindowHasTheAnswerOfAScan(long seed, @TempDir Path dir) throws SQLException {
@@ -95,7 +122,8 @@ class SpansTest {
                 200,
                 1 + 40 * (seed % 3),
                 3 + 4 * (int) (seed % 3));
-        var none = new Policy(0, 1, 0, 1, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, Duration.ZERO, builds);
+        var none = new Policy(
+                0, 1, 0, 1, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, Duration.ZERO, builds, Duration.ofDays(1));
         var skipped = new AtomicLong();
         var clock = new SkippingClock(skipped);
         try (MirrorFollower mirror = history.follower();

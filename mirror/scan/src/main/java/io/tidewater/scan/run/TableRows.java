@@ -317,6 +317,7 @@ public final class TableRows {
             reader.accept(new RowBlock(Lists.transform(
                     split.columns(), column -> group.column(column).take(rows))));
         }
+        group.finish();
     }
 
     private void run(Runnable work) {
