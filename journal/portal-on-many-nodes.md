@@ -29,6 +29,9 @@ It takes the same cluster, with eight query nodes.
 
 **4. With scans bounded on the link and the cores, do tenants keep their p99 beside analysts, and if not, what do they wait for?** One machine has no link to fill, and no room for heaps of 19 GB. It takes the same cluster again.
 
+**5. Beside analysts, what still takes the tenants' time at a tenth, and at which rate of commits does every gate pass?** The last three fixes never ran beside analysts, whose windows hold 14M shipments only at this size.
+It takes the same cluster. Each change is tried on the data that the first run leaves, so that the indexes are built only twice.
+
 ## A tenth
 
 `kestrel:2B:7` is 1.96 billion rows in 31 GB. All machines were virtual Zen 5 with 24 GB of disk, and their hosts took up to 1.3 of a query node's 8 cores. Traffic goes through tunnels that use those cores, and a round trip takes 2 ms.

@@ -149,6 +149,12 @@ public final class Settings {
             "always",
             "never");
 
+    public static final Setting<OptionalLong> QUERY_ANALYSIS_NODES = add(
+            "query.analysis_nodes",
+            "auto",
+            "Query nodes, the file's last, that [give up their tenants](tenant-owners.md#nodes-for-analyses) while large queries go on beside dashboards. `auto` is a quarter of six or more.",
+            text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.count(text)));
+
     public static final Setting<String> QUERY_AGREEMENT = choice(
             "query.agreement",
             "Whether query nodes order reads among themselves: `on`, or `off`, with which each read waits for the store.",

@@ -187,6 +187,10 @@ public final class QueryEngine implements AutoCloseable {
         return pace.servesDashboards();
     }
 
+    public boolean isHeavyLaneIdle() {
+        return admission.isHeavyLaneIdle();
+    }
+
     /** From now on, an {@link Overload} lets no query wait for longer. Heavy ones wait as before. */
     public void refuseOverload(Duration longestWait) {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

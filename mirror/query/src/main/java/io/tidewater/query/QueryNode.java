@@ -10,6 +10,7 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
+import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.follow.MirrorFollower;
@@ -22,6 +23,7 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.pgwire.server.PgServer;
 import io.tidewater.pgwire.server.ServerOptions;
+import io.tidewater.query.owner.OwnTenants;
 import io.tidewater.query.server.CancelRelay;
 import io.tidewater.query.server.DescriptionWait;
 import io.tidewater.query.server.QueryBackend;
@@ -70,7 +72,7 @@ public final class QueryNode implements Node {
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         engine.startWorker();
         int scanRequests = Math.toIntExact(context.get(Settings.QUERY_SCAN_REQUESTS));
-        mirror.limitFetchingAhead(() -> engine.servesDashboards() ? scanRequests : Integer.MAX_VALUE);
+        mirror.limitFetchingAhead(() -> carriesDashboards() ? scanRequests : Integer.MAX_VALUE);
         engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
@@ -98,7 +100,13 @@ public final class QueryNode implements Node {
                 backend);
         backend.activity().answerPeers(peerPort);
         CancelRelay.receive(peerPort, server);
-        backend.ownTenants().start(() -> mirror.report().serving(), () -> engine.queuedLight() > 0);
+        backend.ownTenants()
+                .start(
+                        () -> mirror.report().serving(),
+                        new OwnTenants.Load(
+                                () -> engine.queuedLight() > 0,
+                                engine::servesDashboards,
+                                () -> (engine.isHeavyLaneIdle() ? 0 : 1) + shapes.upkeepCores()));
         warmUp = new WarmUp(
                 context,
                 backend,
@@ -149,6 +157,12 @@ public final class QueryNode implements Node {
     @Override
     public boolean isDraining() {
         return shedding.isOn();
+    }
+
+    /** A node for analyses still passes its own clients' small queries on. */
+    private boolean carriesDashboards() {
+        return engine.servesDashboards()
+                || peers.connected().stream().anyMatch(peer -> peer.standing().duty() == Duty.DASHBOARDS);
     }
 
     private NodeReport ownReport() {

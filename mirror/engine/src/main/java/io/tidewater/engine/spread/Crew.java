@@ -5,6 +5,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,9 @@ record Crew<P, R>(List<PartRunner<P, R>> nodes, int here) {
     /** A slow network matters little to a part, and leaving a node out moves rows to nodes that have not cached them. */
     static List<QueryPeer> working(QueryPeers peers) {
         return peers.connected().stream()
-                .filter(peer -> peer.standing().serving() && peer.health() != QueryPeer.Health.SILENT)
+                .filter(peer -> peer.standing().serving()
+                        && peer.standing().duty() != Duty.DASHBOARDS
+                        && peer.health() != QueryPeer.Health.SILENT)
                 .toList();
     }
 

@@ -109,9 +109,10 @@ class LinkedPeersTest {
         assertThat(first.takesWork()).isFalse();
         Eventually.until("the peer is gone", () -> caller.peers.connected().isEmpty());
 
-        start(1, 0, 1).peers.announce(() -> new Standing(true, 7, 3));
+        start(1, 0, 1).peers.announce(() -> new Standing(true, 7, 3, Standing.Duty.ANALYSES));
         Eventually.until(
-                "its standing is known", () -> caller.onlyPeer().standing().equals(new Standing(true, 7, 3)));
+                "its standing is known",
+                () -> caller.onlyPeer().standing().equals(new Standing(true, 7, 3, Standing.Duty.ANALYSES)));
     }
 
     @Test

@@ -72,7 +72,8 @@ final class Handovers {
 
     /** Has the next owner of each of this node's tenants load it. */
     void handOver() {
-        List<QueryPeer> heirs = peers.serving();
+        List<QueryPeer> heirs =
+                peers.serving().stream().filter(peer -> !Reserve.isAside(peer)).toList();
         if (!heirs.isEmpty()) {
             awaitAll(
                     heldFor(self.name()).stream()

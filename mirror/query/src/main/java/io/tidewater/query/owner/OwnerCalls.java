@@ -68,10 +68,13 @@ public final class OwnerCalls {
         }
     }
 
-    /** Has a statement's owner do a run. No other node could be sooner, and its time says nothing of the owner's health. */
+    /**
+     * Has a statement's owner do a run. No other node could be sooner, and its time says nothing of the owner's health.
+     * A pause of a node for analyses is waited out until the call itself fails, or each would send its work to the dashboards' nodes.
+     */
     public OwnerReply askOnly(QueryPeer owner, Request request, Cancellation cancellation) {
         try (var call = new Call(owner, request)) {
-            while (!call.await() && call.mayAnswer()) {
+            while (!call.await() && (Reserve.isAside(owner) ? !call.hasEnded() : call.mayAnswer())) {
                 cancellation.check();
             }
             return call.outcome();

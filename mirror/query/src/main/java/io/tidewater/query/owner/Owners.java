@@ -49,11 +49,11 @@ public final class Owners {
         return best(tenant, null);
     }
 
-    /** Who keeps a statement's shapes. Another would have to scan and build them anew, so being slow or busy loses it none. */
+    /** Who keeps a statement's shapes: a node for analyses if there is one. Another would have to scan and build them anew, so being slow or busy loses it none. */
     public QueryPeer ofStatement(TenantHash statement) {
-        return Stream.concat(Stream.of(self), peers.connected().stream().filter(peer -> peer.health() != Health.SILENT))
+        return Stream.concat(Stream.of(self), peers.connected().stream().filter(peer -> peer.health() != Health.SILENT || Reserve.isAside(peer)))
                 .filter(node -> node.standing().serving())
-                .max(Comparator.comparingLong(node -> statement.claimOf(node.name())))
+                .max(Comparator.comparing(Reserve::isAside).thenComparingLong(node -> statement.claimOf(node.name())))
                 .orElse(self);
     }
 

@@ -61,6 +61,12 @@ final class Preloader {
         return left.size();
     }
 
+    /** The next step begins anew. */
+    void forget() {
+        left = List.of();
+        pass = null;
+    }
+
     /**
      * Loads a few, and returns whether to go on at once.
      *

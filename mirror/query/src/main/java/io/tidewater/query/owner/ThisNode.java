@@ -47,20 +47,27 @@ public final class ThisNode implements QueryPeer, AutoCloseable {
     /** What to tell the peers now. A queue counts only as far as it has lasted for a few of these calls. */
     public synchronized Standing announce(boolean serving) {
         int now = queued.getAsInt();
-        standing =
-                new Standing(serving, standing.share(), Math.min(now, Math.ceilDiv(7 * standing.waiting() + now, 8)));
+        standing = new Standing(
+                serving,
+                standing.share(),
+                Math.min(now, Math.ceilDiv(7 * standing.waiting() + now, 8)),
+                standing.duty());
         return standing;
     }
 
-    /** Its name, and those of the peers that say that they serve, however they answer just now. */
+    /** Its name, and those of the peers that say that they serve tenants, however they answer just now. */
     List<String> withServing(QueryPeers peers) {
         Stream<QueryPeer> others =
-                peers.connected().stream().filter(peer -> peer.standing().serving());
+                peers.connected().stream().filter(peer -> peer.standing().serving() && !Reserve.isAside(peer));
         return Stream.concat(Stream.of(this), others).map(QueryPeer::name).toList();
     }
 
     synchronized void takeShare(int share) {
-        standing = new Standing(standing.serving(), share, standing.waiting());
+        standing = new Standing(standing.serving(), share, standing.waiting(), standing.duty());
+    }
+
+    synchronized void takeDuty(Standing.Duty duty) {
+        standing = new Standing(standing.serving(), standing.share(), standing.waiting(), duty);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.dialect.Execution;
 import io.tidewater.engine.Answer;
 import io.tidewater.engine.QueryEngine;
@@ -25,7 +26,6 @@ import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.owner.Owners;
 import io.tidewater.query.owner.TenantHash;
 import io.tidewater.query.owner.ThisNode;
-import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Passes a tenant's run to its owner, and a rare, large one across tenants to the node that keeps its statement's shapes.
+ * Passes a tenant's run to its owner, and a rare, large one across tenants to the node that keeps its statement's shapes or is set aside for such runs.
  * This node has by then chosen the position, checked the rights and bound the values, and it
  * still confirms the position and sends the rows. So a session cannot tell where its rows were computed.
  */
@@ -104,8 +104,8 @@ final class Forwarder {
     /** Empty if this node is to compute it. */
     Optional<Answer> answer(SessionRun run) {
         BoundQuery query = run.query();
-        Destination to = destinationOf(query).or(() -> keeperOfShapes(query)).orElse(null);
-        if (to == null || goesToShapeHere(query)) {
+        Destination to = destinationOf(query).or(() -> ownerOfStatement(query)).orElse(null);
+        if (to == null || (to.owner.standing().duty() != Duty.ANALYSES && goesToShapeHere(query))) {
             return Optional.empty();
         } else if (to.owner.equals(self)) {
             division.noteComputed(query.requests());
@@ -137,11 +137,16 @@ final class Forwarder {
                         .map(tenant -> new Destination(Optional.of(tenant), owners.first(tenant), inputs)));
     }
 
-    /** There the runs of all nodes pay for one shape.  */
-    private Optional<Destination> keeperOfShapes(BoundQuery query) {
+    /** There the runs of all nodes pay for one shape, or hold up no dashboards. */
+    private Optional<Destination> ownerOfStatement(BoundQuery query) {
         return inputsOf(query)
-                .filter(_ -> rare.noteRun(query.plan().form(), environment.nanoTime())
-                        && maintained.formOf(query).isPresent()
+                .filter(_ -> switch (rare.noteRun(query.plan().form(), environment.nanoTime())) {
+                            case NEW -> self.standing().duty() == Duty.DASHBOARDS;
+                            case RARE ->
+                                self.standing().duty() == Duty.DASHBOARDS
+                                        || maintained.formOf(query).isPresent();
+                            case COMMON -> false;
+                        }
                         && mayBeLarge(query))
                 .map(inputs -> new Destination(
                         Optional.empty(),
@@ -150,9 +155,9 @@ final class Forwarder {
     }
 
     private boolean mayBeLarge(BoundQuery query) {
-        Snapshot at = query.scope().snapshot();
         return query.requests().stream()
-                        .mapToLong(request -> at.plan(request).rows())
+                        .mapToLong(request ->
+                                query.scope().snapshot().plan(request).rows())
                         .sum()
                 >= largeRows;
     }
@@ -210,13 +215,16 @@ final class Forwarder {
                         run.mayMove(),
                         query.running().tenant(),
                         query.running().traffic(),
-                        changedRouteSettings(query.scope()),
+                        changedRouteSettings(query.scope(), node.standing().duty() == Duty.ANALYSES),
                         inputs)
                 .encode();
     }
 
-    private Map<String, String> changedRouteSettings(RunScope scope) {
+    private Map<String, String> changedRouteSettings(RunScope scope, boolean isAnalysis) {
         Map<String, String> changed = new HashMap<>();
+        if (isAnalysis) {
+            changed.put(ForwardedRun.TIMEOUT, scope.settings().get(ForwardedRun.TIMEOUT));
+        }
         for (SettingDefinition setting : routeSettings) {
             String value = scope.settings().get(setting.name());
             if (!value.equals(setting.defaultValue())) {

@@ -47,6 +47,9 @@ final class PeerRuns {
     private static final int MOST_RESULT_BYTES = 2 << 20;
     private static final long CATCH_UP_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** The asking node would take far longer, and hold up its dashboards meanwhile. */
+    private static final long ANALYSIS_CATCH_UP_NANOS = Duration.ofSeconds(5).toNanos();
+
     private static final class MovingOn extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -113,7 +116,7 @@ final class PeerRuns {
         }
         Optional<Snapshot> snapshot;
         try {
-            snapshot = mirror.at(defined.database(), run.stamp(), caller.and(catchUpLimit()));
+            snapshot = mirror.at(defined.database(), run.stamp(), caller.and(catchUpLimit(run)));
         } catch (ReadException _) {
             return Declined.UNAVAILABLE;
         }
@@ -122,10 +125,11 @@ final class PeerRuns {
                 .orElse(Declined.UNABLE);
     }
 
-    private Cancellation catchUpLimit() {
+    private Cancellation catchUpLimit(ForwardedRun run) {
+        long limit = run.isAnalysis() ? ANALYSIS_CATCH_UP_NANOS : CATCH_UP_NANOS;
         long start = environment.nanoTime();
         return () -> {
-            if (environment.nanoTime() - start > CATCH_UP_NANOS) {
+            if (environment.nanoTime() - start > limit) {
                 throw new ReadException(ReadException.Reason.UNAVAILABLE, "this query node is behind its peer");
             }
         };

@@ -12,11 +12,19 @@ final class RareStatements {
     private final Cache<Long, RunRate> rates =
             Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
 
-    /** Counts a run, and says whether its statement is one of those. */
-    boolean noteRun(StatementForm form, long nanos) {
+    enum Recurrence {
+        NEW,
+        RARE,
+        COMMON
+    }
+
+    /** Counts a run. */
+    Recurrence noteRun(StatementForm form, long nanos) {
         RunRate rate = rates.get(form.id(), _ -> new RunRate());
         rate.noteRun(nanos);
         double perSecond = rate.perSecond();
-        return perSecond > 0 && perSecond <= MOST_RUNS_PER_SECOND;
+        return perSecond == 0
+                ? Recurrence.NEW
+                : perSecond <= MOST_RUNS_PER_SECOND ? Recurrence.RARE : Recurrence.COMMON;
     }
 }

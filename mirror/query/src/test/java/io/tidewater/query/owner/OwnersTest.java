@@ -64,7 +64,7 @@ class OwnersTest {
 
     @Test
     void aNodeGetsItsTenantsInStepWithItsShare() {
-        last.standing = new Standing(true, Standing.WHOLE_SHARE / 4, 0);
+        last.standing = new Standing(true, Standing.WHOLE_SHARE / 4, 0, Standing.Duty.ANY);
         List<TenantHash> quarter = ownedBy(last);
         assertThat(quarter)
                 .hasSizeBetween(1100, 1400)
@@ -84,9 +84,9 @@ class OwnersTest {
     @Test
     void anOwnerWithAQueueLosesItsBusyTenantsFirstAndNoneIfThisNodeHasOneToo() {
         owners.noteWork(ofLast.getFirst(), Duration.ofMillis(100).toNanos());
-        last.standing = new Standing(true, Standing.WHOLE_SHARE, 20);
+        last.standing = new Standing(true, Standing.WHOLE_SHARE, 20, Standing.Duty.ANY);
         assertThat(ownedBy(last)).isEqualTo(ofLast.subList(1, ofLast.size()));
-        last.standing = new Standing(true, Standing.WHOLE_SHARE, 200);
+        last.standing = new Standing(true, Standing.WHOLE_SHARE, 200, Standing.Duty.ANY);
         assertThat(ownedBy(last)).isEmpty();
         nodes.getFirst().standing = last.standing;
         assertThat(ownedBy(last)).isEqualTo(ofLast);

@@ -38,6 +38,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Query nodes in one process, which call each other without a network. Each has its own caches, users and bulletins. */
 final class OwnerNodes implements AutoCloseable {
@@ -88,9 +89,11 @@ final class OwnerNodes implements AutoCloseable {
                 new Users(PASSWORD, access, mirror, Environment.SYSTEM, Duration.ofHours(1), Duration.ofDays(36_500));
         final QueryBackend backend;
         volatile Health health = Health.PROMPT;
+        volatile Optional<Standing.Duty> duty = Optional.empty();
         volatile Consumer<IncomingCall> beforeAnswer = _ -> {};
 
         private final String name;
+        private final NodeSpec spec;
         private final Map<CallKind, Offer> offers = new ConcurrentHashMap<>();
         private final Metrics metrics;
         private final QueryEngine engine;
@@ -99,12 +102,14 @@ final class OwnerNodes implements AutoCloseable {
 
         private Node(String name, String divides, Optional<QueryPeers> network) {
             this.name = name;
-            var self = new NodeSpec(name, Role.QUERY, "127.0.0.1", 0, dir.resolve(name));
+            var self = new NodeSpec(name, Role.QUERY, "127.0.0.1", 4 * all.size(), dir.resolve(name));
+            spec = self;
             // A worker would open the configured store, which by default is Amazon's.
             String nowhere = "http://127.0.0.1:"
                     + TestNodes.onLoopback(Role.STORE, 1, dir).getFirst().port();
             var config = ClusterConfig.generate(
-                    List.of(self),
+                    Stream.concat(all.stream().map(node -> node.spec), Stream.of(self))
+                            .toList(),
                     ImmutableMap.<String, String>builder()
                             .putAll(settings)
                             .put("query.divide_tenants", divides)
@@ -158,7 +163,8 @@ final class OwnerNodes implements AutoCloseable {
 
         @Override
         public Standing standing() {
-            return backend.asOwner().standing();
+            Standing own = backend.asOwner().standing();
+            return new Standing(own.serving(), own.share(), own.waiting(), duty.orElse(own.duty()));
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.tidewater.follow.Database;
 import io.tidewater.follow.TenantHistory;
 import io.tidewater.maintained.ShapedNode;
 import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.query.owner.OwnTenants;
 import io.tidewater.query.server.OwnerNodes.Node;
 import io.tidewater.table.access.AccessBulletins;
 import io.tidewater.table.access.AccessBulletins.Bulletin;
@@ -44,6 +45,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -402,7 +404,7 @@ class TenantOwnersTest {
             var listed = new CompletableFuture<Void>();
             owner.beforeAnswer = _ -> listed.join();
             Node added = nodes.start("always");
-            added.backend.ownTenants().start(() -> true, () -> false);
+            added.backend.ownTenants().start(() -> true, new OwnTenants.Load(() -> false, () -> false, () -> 0));
             assertThat(added.standing().share()).isZero();
             listed.complete(null);
             Eventually.until("it has its whole share", () -> added.standing().equals(Standing.WHOLE));
@@ -421,6 +423,37 @@ class TenantOwnersTest {
                 }
             }
         }
+    }
+
+    @Test
+    void largeQueriesLeaveTheNodesWithDashboardsForOneThatIsSetAside() throws SQLException {
+        nodes.settings = Map.of("query.spread_rows", "0");
+        Node busy = nodes.start("always");
+        Node aside = nodes.start("always");
+        nodes.settings = Map.of("query.analysis_nodes", "1");
+        Node follower = nodes.start("always");
+        aside.duty = Optional.of(Standing.Duty.ANALYSES);
+        for (Node node : List.of(asker, owner, busy, follower)) {
+            node.backend.ownTenants().start(() -> true, new OwnTenants.Load(() -> false, () -> true, () -> 0));
+        }
+        Eventually.until(
+                "the file's last node has followed, and the others take only dashboards",
+                () -> follower.standing().duty() == Standing.Duty.ANALYSES
+                        && Stream.of(asker, owner, busy)
+                                .allMatch(node -> node.standing().duty() == Standing.Duty.DASHBOARDS));
+
+        try (Connection session = busy.connect("live");
+                Connection alone = nodes.start("never").connect("live")) {
+            List.of(aside, follower).forEach(node -> node.health = Health.SILENT);
+            for (int form = 0; form < 6; form++) {
+                String query =
+                        "SELECT tenant, count(*), sum(amount) AS s%d FROM orders GROUP BY 1 ORDER BY 1".formatted(form);
+                assertThat(rows(session, query)).isEqualTo(rows(alone, query));
+            }
+        }
+        assertThat(busy.count("owner_answers")).isEqualTo(6);
+        assertThat(List.of(asker, owner, busy))
+                .allMatch(node -> node.count("runs_for_peers") + node.count("spread_parts") == 0);
     }
 
     private static Set<Value> heldBy(Node node) {

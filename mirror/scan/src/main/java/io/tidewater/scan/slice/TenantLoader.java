@@ -64,6 +64,11 @@ final class TenantLoader implements Tenants {
     }
 
     @Override
+    public void dropAll() {
+        named.slices().forEach(KeptSlice::drop);
+    }
+
+    @Override
     public List<Value> listed(Cancellation cancellation) {
         TableCaches caches = named.table().caches();
         TableIndex index = named.index(tables.parts(named.table().schema().id()), named.used());

@@ -33,6 +33,9 @@ public interface Tenants {
         return List.of();
     }
 
+    /** Frees the slices of all, and those of their children. */
+    default void dropAll() {}
+
     /** About those that the column's runs have, the smallest first. Empty if they are over a million. It may read much from the store. */
     default List<Value> listed(Cancellation cancellation) {
         return List.of();
