@@ -42,10 +42,13 @@ Geometric means of our time over DuckDB's on Parquet, with that of processor tim
 | TPC-H at scale 1 | 0.94, 0.87 | 0.78 (0.72) | 0.78 (0.64) | 0.5 |
 | The same with a memory cache of 50 MB | 1.51, 1.53 | 1.33 (1.44) | 1.25 (1.32) | 1.0 |
 
-Queries 1 and 15, which are grouped in batches, were among the worst there: 4.7 and 1.9, and then 1.9 and 1.45. They are timed on a new node's second to fourth run. On a shared machine, query 1 fell from 106 ms in such runs to 52 in the next seven, where DuckDB took 164. So the compiler may be the cause, which was not confirmed.
+Queries 1 and 15, which are grouped in batches, were among the worst there: 4.7 and 1.9, and then 1.9 and 1.45. They are timed on a new node's second to fourth run. On a shared machine, query 1 fell from 106 ms in such runs to 52 in the next seven, where DuckDB took 164.
+
+A second round set `97d640d5` beside `db34a278`. Scale 1 went from 1.03 to 0.66 (0.83 to 0.55), and with eleven runs of each query from 0.80 to 0.58 (0.59 to 0.42). Scale 3 gave 0.82 (0.58), and the table of 10M rows 0.90 (0.94), where it had 1.38.
+Query 1 went from 138 to 90 ms, but with eleven runs from 159 to 153. So warming up does not explain it. Its route was not recorded.
 
 The 22 queries on one table gave 0.81 over 5M rows, in one run on that shared machine, before the other changes. The statistics of floats had 0.59, the grouping by few texts 0.71, the percentile 0.28 and the average of quotients 4.3.
-A run over 10M rows was cut off by its time limit, and one at scale 3 with an en_US database lacked that locale.
+Over 10M rows those four had 0.66, 2.3, 0.22 and 2.4. No en_US database was measured.
 
 ## Fetched bytes
 

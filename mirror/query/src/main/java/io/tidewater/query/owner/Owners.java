@@ -51,7 +51,10 @@ public final class Owners {
 
     /** Who keeps a statement's shapes: a node for analyses if there is one. Another would have to scan and build them anew, so being slow or busy loses it none. */
     public QueryPeer ofStatement(TenantHash statement) {
-        return Stream.concat(Stream.of(self), peers.connected().stream().filter(peer -> peer.health() != Health.SILENT || Reserve.isAside(peer)))
+        return Stream.concat(
+                        Stream.of(self),
+                        peers.connected().stream()
+                                .filter(peer -> peer.health() != Health.SILENT || Reserve.isAside(peer)))
                 .filter(node -> node.standing().serving())
                 .max(Comparator.comparing(Reserve::isAside).thenComparingLong(node -> statement.claimOf(node.name())))
                 .orElse(self);
