@@ -50,7 +50,7 @@ None was timed by itself.
 
 | fault | change |
 |---|---|
-| A tenant's query that joined its lines to its lines by category had the table indexed as its own child: 23 GB, and 9 cores of apply. Loading tenants from that index then filled every heap with 18 million pages' descriptions. | A column that is no key never leads from a table to itself. Descriptions count as a statement's memory. Two different tables that are joined by such a column can still get such an index. |
+| A tenant's query that joined its lines to its lines by category had the table indexed as its own child: 23 GB, and 9 cores of apply. Loading tenants from that index then filled every heap with 18 million pages' descriptions. | A column that is no key never leads from a table to itself. A search whose descriptions do not fit the statements' memory is refused. Two different tables that are joined by such a column can still get such an index. |
 | Three searches whose proof failed, among a million, had shipments and invoices indexed a second time. | They must be one in nine. |
 | `79358a01` ruled out no page, since its condition was dropped on the way. | It is passed on, and its test now counts the pages. |
 | Each shape searched all recent row groups four times a second, however seldom it was asked. | It rests for up to 4 s. |

@@ -277,8 +277,13 @@ public final class IndexReader {
             }
             narrowed.add(new Search(search.run, matching, search.condition, search.referring));
         }
+        return Work.briefly(() -> describe(narrowed));
+    }
+
+    /** Ends the statement if the descriptions alone would not fit the node's memory for statements. */
+    private List<Page> describe(List<Search> searches) {
         List<Page> pages = new ArrayList<>();
-        for (Search search : narrowed) {
+        for (Search search : searches) {
             for (DataFile part : search.parts) {
                 PageDirectory directory = directoryOf(part);
                 List<Integer> numbers = new ArrayList<>();
