@@ -32,6 +32,11 @@ It takes the same cluster, with eight query nodes.
 **5. Beside analysts, what still takes the tenants' time at a tenth, and at which rate of commits does every gate pass?** The last three fixes never ran beside analysts, whose windows hold 14M shipments only at this size.
 It takes the same cluster. Each change is tried on the data that the first run leaves, so that the indexes are built only twice.
 
+[Nodes for analyses](analysis-nodes.md) has the answer. The one run of that design which checked its answers was lost before it was read, and its machines stood idle until they timed out.
+
+**6. With nodes set aside, are the answers right at a tenth, also through faults?** No run of that design has reported its checks, and it starts by itself only beside scans of this size.
+One run on 35 machines with 176 cores: three source, eight query, four apply, 18 for the store, and two for the load.
+
 ## A tenth
 
 `kestrel:2B:7` is 1.96 billion rows in 31 GB. All machines were virtual Zen 5 with 24 GB of disk, and their hosts took up to 1.3 of a query node's 8 cores. Traffic goes through tunnels that use those cores, and a round trip takes 2 ms.
