@@ -18,6 +18,7 @@ final class CaptureRestart {
     }
 
     void around(Runnable work) {
+        cluster.requireMayStop(names);
         Runtime.getRuntime().addShutdownHook(new Thread(this::launch, "capture-restart"));
         try {
             stop();

@@ -38,7 +38,7 @@ public final class ChoiceInForce {
                         .toList();
                 if (capture.isEmpty()) {
                     System.out.println(
-                            "No capture node is seen to run. The file's choice is in force once `tidewater up` has returned.");
+                            "No capture node is seen to run. Start capture, with `tidewater up` or systemctl. The file's choice is in force once it serves.");
                     return;
                 }
                 Optional<Boolean> inForce =

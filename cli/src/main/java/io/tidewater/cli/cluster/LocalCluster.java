@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +37,14 @@ public final class LocalCluster {
     private final Path dir;
     private final ClusterConfig config;
     private final NodeProcesses processes;
+    private final SystemdUnit unit;
 
     private LocalCluster(Path dir) {
-        this(dir, _ -> List.of());
+        this(dir, _ -> List.of(), SystemdUnit.INSTALLED);
     }
 
-    private LocalCluster(Path dir, Function<NodeSpec, List<String>> launcher) {
+    LocalCluster(Path dir, Function<NodeSpec, List<String>> launcher, SystemdUnit unit) {
+        this.unit = unit;
         this.dir = dir;
         this.config = ConfigFile.read(dir.resolve(CONFIG_FILE));
         this.processes = new NodeProcesses(dir.resolve(CONFIG_FILE), dir.resolve("logs"), launcher);
@@ -107,7 +110,7 @@ public final class LocalCluster {
 
     /** The same cluster, with these words put before the command of each node that it starts. */
     public LocalCluster launchedBy(Function<NodeSpec, List<String>> launcher) {
-        return new LocalCluster(dir, launcher);
+        return new LocalCluster(dir, launcher, unit);
     }
 
     public Path dir() {
@@ -122,8 +125,25 @@ public final class LocalCluster {
         return config;
     }
 
+    /** Throws if systemd runs this machine's nodes. A command that would start some asks before it changes anything. */
+    public void requireMayStart() {
+        unit.refuse(
+                "start",
+                config.nodes().stream()
+                        .filter(Ports::isOnThisMachine)
+                        .map(NodeSpec::name)
+                        .toList(),
+                configFile());
+    }
+
+    /** Throws if systemd runs these nodes. */
+    void requireMayStop(Collection<String> names) {
+        unit.refuse("stop", names, configFile());
+    }
+
     /** Starts this machine's nodes that are down, and returns when all nodes serve. */
     public void up() {
+        requireMayStart();
         Set<String> running = processes.running().keySet();
         var admin = new AdminClient(config);
         // A node that `tidewater node` runs in the foreground is known only by its answer.
@@ -168,6 +188,7 @@ public final class LocalCluster {
     /** Stops the nodes, those that others depend on last, and returns how many were running. */
     public int down() {
         Map<String, ProcessHandle> running = processes.running();
+        requireMayStop(running.keySet());
         int count = running.size();
         List<ProcessHandle> stores = config.nodes(Role.STORE).stream()
                 .flatMap(node -> Stream.ofNullable(running.remove(node.name())))
@@ -198,6 +219,7 @@ public final class LocalCluster {
             throw new UserError(
                     "%s belongs on %s, which is not this machine. Start it there.".formatted(name, node.host()));
         }
+        unit.refuse("start", List.of(name), configFile());
         return awaitStart(name, processes.launch(config, node, acceptDataLoss));
     }
 
@@ -229,7 +251,10 @@ public final class LocalCluster {
     }
 
     public void stop(String name) {
-        NodeProcesses.stop(process(name).stream().toList());
+        process(name).ifPresent(process -> {
+            requireMayStop(List.of(name));
+            NodeProcesses.stop(List.of(process));
+        });
     }
 
     /** Ends the node at once, as a crash would. */

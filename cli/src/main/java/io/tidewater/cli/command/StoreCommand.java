@@ -58,6 +58,7 @@ public final class StoreCommand {
         @Override
         public void run() {
             LocalCluster cluster = folder.open();
+            cluster.requireMayStart();
             ClusterConfig grown = ClusterPlan.withAnotherStoreNode(cluster.config(), cluster.dir());
             String name = grown.nodes().getLast().name();
             cluster.reconfigured(grown).start(name, false);

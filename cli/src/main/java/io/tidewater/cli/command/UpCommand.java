@@ -37,6 +37,9 @@ public final class UpCommand implements Runnable {
 
     @Override
     public void run() {
+        if (!noStart && LocalCluster.exists(folder.dir)) {
+            folder.open().requireMayStart();
+        }
         LocalCluster cluster = LocalCluster.prepare(
                 folder.dir,
                 noStart || LocalCluster.exists(folder.dir)
