@@ -54,3 +54,10 @@ while 1,250 clients logged in again. Its queue of 3 to 4 s was still there 45 s 
 Its block cache is also cold. The remedy is probably more headroom, by one of the two designs above.
 
 When a leader is paused, connected clients notice only at their own time-out, which for pgjdbc in the benchmark is 2 s. The longest gap was 2.2 s, and 0.8 to 1.0 s after a kill, at 12,000 commits/s on one machine.
+
+## At the peak
+
+Three nodes, each on its own Zen 5 machine of 8 cores, hold the benchmark's 25,000 commits/s: the leader uses 4 cores, the follower that captures 2.3 and the other 1.2, and each writes 68 MB/s. In one run of six minutes
+the commit p50 was 11 ms and the p99 102. The ceiling is about 30,000, so at that load the queue from a change of leader lasts a minute or more.
+
+`source.storage = dense` cuts Kestrel's rows from 47 bytes on disk to 28, and to 25 once they are fully compacted. It costs about 0.45 µs more for each row that compaction writes.

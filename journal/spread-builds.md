@@ -79,3 +79,12 @@ and were covered after 166 s by 124 runs of 32 GB. Their merge into one run of 2
 
 The merge waited for the store, which could serve about 8,000 requests a second. Each thread read half a megabyte of each input. A job's threads now share requests of up to 4 MB, which by arithmetic is a quarter as many in all,
 and a node keeps at most 32 reads and 4 uploads open. Neither change was in that run.
+
+## A first build and its upkeep
+
+| `TenantRunsBenchmark 16 NODES 150 120 PERCENT`, once, with 8 virtual AMD EPYC cores a node | 1 node, 33% amendments | 2 nodes, 90% |
+|---|---|---|
+| First build of 160 million order lines, and their orders | 83 s | 38 s |
+| For each line | 2.1 µs of CPU, 33 bytes written | 2.3 µs, 33 bytes |
+| Upkeep at 550,000 lines a second, for two minutes | 1.4 cores, 38 MB/s, 3 objects a second | 2.4 cores, 29 MB/s, 4 objects a second |
+| Runs meanwhile: mean, most | 3, 7 | 7, 18 |
