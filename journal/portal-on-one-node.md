@@ -48,6 +48,48 @@ The first was stopped before its restart had been measured or any answer checked
 - **Warming up is mostly compiling.** On a busy machine the optimising compiler took 118 s of processor time in a node's first 90 s.
   With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9` it took 67 s, but the whole node took no less. [On a quiet machine](warming-up.md) the last three did help.
 
+## At `d45a50b4`
+
+One run of each command, alone on a 32-core AMD EPYC virtual machine. Both servers applied row security. The cores waited 164 and 254 s in all for their host.
+
+    scripts/portal --duration 15s --scale 2 --queries 4000,2000,8000,8000 --events overload,restart
+    scripts/portal --duration 15s --scale 20 --queries 1500,1000,3000,5000,5000 --checked 100
+
+A query that fails counts as 10 s. The mirror's failures were refusals, and the standby's were time-outs.
+
+| rows, server | offered | answered | CPU for each, ms | p50, ms | p99, ms | analysts' p99, ms | failed | lag, s | resident MB |
+|---|---|---|---|---|---|---|---|---|---|
+| 2M, mirror | 4,000 | 3,990 | 0.54 | 1.2 | 9.2 | 87 | | 1.07 | 3,205 |
+| | 2,000 | 1,978 | 0.68 | 1.3 | 6.4 | 224 | | 1.02 | 3,213 |
+| | 8,000 | 8,116 | 0.48 | 1.2 | 16.8 | 387 | | 1.03 | 3,767 |
+| | 8,000 | 8,063 | 0.46 | 1.1 | 14.1 | 166 | | 1.09 | 3,771 |
+| as an overload begins | 20,000 | 18,099 | 0.44 | 743 | 10,000 | 9,921 | 5,597 | 1.08 | 8,732 |
+| overloaded | 20,000 | 19,557 | 0.41 | 177 | 411 | 1,592 | 1,018 | 1.11 | 11,198 |
+| just after | 8,000 | 8,002 | 0.51 | 1.2 | 11.8 | 421 | | 1.08 | 11,193 |
+| a minute after a kill | 8,000 | 7,978 | 0.79 | 1.7 | 29.0 | 999 | | 1.01 | 8,802 |
+| 2M, standby | 4,000 | 3,995 | 1.98 | 2.6 | 48.5 | 3,938 | | 0.22 | 1,919 |
+| | 2,000 | 2,025 | 3.47 | 2.4 | 60.9 | 3,121 | | 0.07 | 2,047 |
+| | 8,000 | 3,579 | 3.72 | 6,476 | 10,000 | 10,000 | 19,816 | 13.2 | 2,387 |
+| | 8,000 | 3,235 | 4.30 | 6,468 | 10,000 | 10,000 | 20,492 | 14.6 | 2,570 |
+| 20M, mirror | 1,500 | 1,537 | 3.24 | 3.3 | 178 | 2,970 | | 1.08 | 11,420 |
+| | 1,000 | 1,002 | 2.14 | 2.2 | 20.8 | 442 | | 1.01 | 11,668 |
+| | 3,000 | 3,061 | 1.51 | 2.3 | 31.4 | 347 | | 1.11 | 12,113 |
+| | 5,000 | 5,029 | 1.29 | 3.0 | 57.6 | 524 | | 1.09 | 12,579 |
+| | 5,000 | 5,028 | 1.35 | 2.6 | 45.9 | 339 | | 1.00 | 13,007 |
+| 20M, standby | 1,500 | 1,446 | 7.57 | 4.8 | 455 | 7,852 | 20 | 2.56 | 5,752 |
+| | 1,000 | 990 | 9.49 | 3.6 | 271 | 2,982 | 6 | 0.21 | 5,907 |
+| | 3,000 | 1,923 | 5.30 | 2,607 | 7,791 | 10,000 | 133 | 14.1 | 6,284 |
+| | 5,000 | 2,280 | 6.14 | 5,820 | 10,000 | 10,000 | 10,351 | 13.6 | 6,566 |
+| | 5,000 | 2,382 | 5.89 | 5,947 | 10,000 | 10,000 | 10,402 | 11.6 | 6,788 |
+
+All of the mirror's checked answers were right: 4,233 at 2M rows, of which 988 were empty, and 2,333 at 20M, of which 412 were.
+
+A third run, at 20M rows with all four events, was ended at a limit of 15 minutes, and its output was lost. Whether it was only long is not known.
+So the last figures for those events are single runs of unreleased builds: a lag of 3.6 s beside the giant transaction, a p99 of 3.1 s with 30M rows pending, and [107 ms after a kill](warming-up.md).
+
+**A backlog's cost is open.** One profile was taken on four cores of a busy machine, with 7M rows pending over 4M. A query took 13.8 ms of CPU, against 5.0 before and 6.8 once they were applied; the node was overloaded in all three.
+Of 758 samples, 29% advanced slices and 12% loaded them, and no single method had over 3%. Nothing was changed.
+
 ## Memberships
 
 On a third schema, with three users for each tenant, the table of memberships was taken for a parent. Tables were then stored by user, and some twice.
