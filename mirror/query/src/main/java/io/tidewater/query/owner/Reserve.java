@@ -73,7 +73,9 @@ final class Reserve {
      * @param largeWork about the cores that heavy queries and shapes take just now
      */
     boolean step(List<QueryPeer> peers, boolean hasTenants, double largeWork, long nanos) {
-        work += (largeWork - work) * (1 - Math.exp((lastNanos - nanos) / 1e9 / MEMORY_SECONDS));
+        // One sample says nothing of the time for which the node was paused.
+        double seconds = Math.min(1, (nanos - lastNanos) / 1e9);
+        work += (largeWork - work) * (1 - Math.exp(-seconds / MEMORY_SECONDS));
         lastNanos = nanos;
         long present = peers.stream()
                 .filter(peer -> owners.contains(peer.name())

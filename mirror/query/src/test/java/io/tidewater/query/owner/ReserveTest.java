@@ -28,6 +28,12 @@ class ReserveTest {
     }
 
     @Test
+    void aPauseIsNoLastingWork() {
+        seconds += 60;
+        assertThat(isAsideAfter(1, true, 1)).isFalse();
+    }
+
+    @Test
     void theFirstNodesOfTheFileAlwaysKeepTheirTenants() {
         reserve = new Reserve("query-6", NODES, 2, 0);
         peers.getLast().standing = ASIDE;
