@@ -44,6 +44,29 @@ Those two run at 7.4 cores, pause for up to 120 ms, and now and then fill their 
 **What failed.** At first an analysis went to another node whenever its own fell silent, as a tenant's query does. Each pause of 50 ms then sent all that were under way to the dashboards' nodes, which built shapes for them. Now it waits until the connection ends.
 A young generation of 1% with a goal of 10 ms halved G1's pauses without analysts, but beside them the pauses took twice the time in all. It was not kept. ZGC on two nodes showed no gain that one run could tell.
 
+## A checked run with faults
+
+`004a2e24` with default settings, on Zen 5. [The manual](../docs/reference/performance.md#the-portal-on-eight-nodes) has its figures. Both nodes went aside by themselves, in the first half minute of training.
+All 522 sampled answers were right, 38 analyses agreed with scans, and no position went back. So the answer to [question 6](portal-on-many-nodes.md#questions-for-more-machines) is yes. The ten largest tenants' answers are not checked.
+
+Training ended with a third of the tenants' loads still to do. Three of the six owners' hosts took 18 to 38% of their cores. A profiler ran on one node for analyses for 20 s, between the first two faults.
+
+| at second | fault | worst p99 of 10 s, in ms: on one node | on the others |
+|---|---|---|---|
+| 0 to 120 | None | 102 to 1,073 | 78 to 157 |
+| 130 | An owner paused for 12 s | 2,296 | 807 |
+| 170 | An owner cut off for 15 s | 2,238 | 647 |
+| 215 | A node for analyses killed, and started 10 s later | 324, and 1,265 half a minute later | 179 |
+| 265 | An owner killed and wiped, and started 8 s later | 177 | 120 |
+
+| what limits it | evidence | next step, not tried |
+|---|---|---|
+| One node for analyses stopped six times, for a full collection of a second. Two of those fell into the first two faults, which probably explains the 807 and 647. | 11 of its 19 GB were live. About 350 MB became old each second, and marking took 6 to 8 s on two threads. | Four marking threads would leave about 2 GB more room. They also take half the cores, so they need a run of their own. |
+| Those nodes' cores are full, so analyses queue. | Shapes took 57% of the Java samples, and masks of replaced rows 34%, mostly for shapes. | A shape that has rested asks at an older batch, for which the seven shared masks probably hold none. Shapes could rest in step. |
+| The built-in source once fell 16 s behind, and took 80 s to catch up. | Its leader did not change. Otherwise, sampled seconds had a p99 of 21 to 386 ms. | Not traced. The leader has [no core to spare](portal-on-many-nodes.md#questions-for-more-machines). |
+
+At one node's 0.5 ms for a query, the tenants need 5 cores. The eight nodes took 35, so the run is seven times above what its tenants alone would cost.
+
 ## Other faults that these runs found
 
 None was timed by itself.
