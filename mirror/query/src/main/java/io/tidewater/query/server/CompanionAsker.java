@@ -105,7 +105,7 @@ final class CompanionAsker implements Asker {
         EncodedValues values = EncodedValues.ofTexts(
                 scan.parameters().types(), parameters, client.settings().zone());
         values.readTextAs(client.settings().state().inputStyle());
-        QueryRows rows = runner.run(scan, values);
+        QueryRows rows = runner.run(scan, values, FeedBounds::requireOwnStart);
         fetchChecks.putIfAbsent(LITERAL.matcher(query).replaceAll(""), rows.checkStyle());
         return new Scans.Opened(rows.fields(), rows);
     }

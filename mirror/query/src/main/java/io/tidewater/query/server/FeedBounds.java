@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.scan.snapshot.FeedChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.dialect.Relation;
@@ -41,6 +42,21 @@ final class FeedBounds {
                         (table, column) -> query.scope().snapshot().lostStarts(idOf(plan, table), column.id()))
                 .forEach(bound -> check(bound, query, run));
         return result;
+    }
+
+    /** For a scan of the companion's, which may keep a bound to itself. Nobody would then be told of missing entries. */
+    static void requireOwnStart(BoundQuery scan) {
+        int position = ChangeColumns.POSITION.id();
+        for (ScanRequest request : scan.requests()) {
+            if (request.feed()
+                    && (request.uses(position) || request.uses(ChangeColumns.COMMIT_TIME.id()))
+                    && !FeedChecks.hasStart(request.filter())
+                    && !scan.scope().snapshot().lostStarts(request.tableId(), position).isEmpty()) {
+                throw PgException.unsupported(
+                                "reading a change feed that lacks older entries without a plain bound, in a statement that needs the companion")
+                        .withHint("Add _position >= a constant or a parameter, such as oldest_position of tidewater.tables.");
+            }
+        }
     }
 
     /** Plans a scan that begins at the bound's least value, which fails if entries are missing there. */

@@ -216,13 +216,21 @@ final class QueryRunner implements AutoCloseable {
     }
 
     QueryRows run(PreparedQuery query, Values parameters) {
+        return run(query, parameters, _ -> {});
+    }
+
+    /** @param check may refuse it, once it is bound */
+    QueryRows run(PreparedQuery query, Values parameters, Consumer<BoundQuery> check) {
         StatementRun record = shared.activity().begin(client, query.statement());
         QueryRows rows = execute(
                 query,
                 parameters,
                 true,
                 record,
-                run -> compute(run, fetchCheck(query, run.query()), record),
+                run -> {
+                    check.accept(run.query());
+                    return compute(run, fetchCheck(query, run.query()), record);
+                },
                 discarded -> discarded.rows().close());
         query.ranWith(rows.fields());
         return rows;

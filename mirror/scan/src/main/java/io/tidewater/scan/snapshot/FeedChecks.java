@@ -28,7 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Fails the reads of a feed that would show a gap in place of an entry, or a null in place of a value. */
-final class FeedChecks {
+public final class FeedChecks {
     private static final long OPEN = Long.MIN_VALUE;
 
     private FeedChecks() {}
@@ -39,11 +39,10 @@ final class FeedChecks {
         Commit missing = feed.past().lastMissing();
         long time = startsAfter(filter, ChangeColumns.COMMIT_TIME);
         // Formats before 4 do not say whether anything is missing, and so have no time for it. There, a reader who
-        // begins
-        // at zero has read nothing, and gets what is kept.
+        // begins at zero has read nothing, and gets what is kept.
         boolean asksForMissing = missing.timeMicros() == 0
                 ? position > 0
-                : (position != OPEN || time != OPEN) && time < missing.timeMicros();
+                : hasStart(filter) && time < missing.timeMicros();
         if (asksForMissing && position < missing.position().value()) {
             throw new ReadException(
                     ReadException.Reason.MISSED,
@@ -56,6 +55,11 @@ final class FeedChecks {
                     "position %d is not in the history of \"%s\": it may have been lost in a restore. Read the table again, and go on from that read's position"
                             .formatted(position, table.name()));
         }
+    }
+
+    /** Whether a read with this filter says where it begins. */
+    public static boolean hasStart(Filter filter) {
+        return startsAfter(filter, ChangeColumns.POSITION) != OPEN || startsAfter(filter, ChangeColumns.COMMIT_TIME) != OPEN;
     }
 
     /** See {@link Snapshot#lostStarts}. */

@@ -191,6 +191,31 @@ class FeedHistoryIT {
     }
 
     @Test
+    void aBoundThatTheCompanionKeepsToItselfHidesNoGap() throws SQLException {
+        change("CREATE TABLE docs (id int PRIMARY KEY)");
+        long behind = position();
+        change("INSERT INTO docs VALUES (1)");
+        long current = position();
+        String rare = "SELECT id FROM \"docs$changes\" WHERE to_jsonb(id) @@ '$ > 0'";
+        List<String> bounds = List.of(
+                " AND (_position, _sequence) > (%d, 0)".formatted(behind),
+                " AND _position - %d > 0".formatted(behind),
+                " AND extract(year FROM _commit_time) > 2000");
+        for (String bound : bounds) {
+            assertThat(read("live", rare + bound + " AND _position > 0")).as(bound).containsExactly("1");
+        }
+
+        change("DROP TABLE docs; CREATE TABLE docs (id int PRIMARY KEY); INSERT INTO docs VALUES (9)");
+
+        for (String bound : bounds) {
+            assertThat(read("live", rare + bound)).as(bound).containsExactly("0A000");
+        }
+        assertThat(read("live", rare + " AND _position > " + behind)).containsExactly(MISSED);
+        assertThat(read("live", rare + " AND _position > " + current + " ORDER BY _position")).containsExactly("9");
+        assertThat(read("live", rare)).containsExactly("9");
+    }
+
+    @Test
     void aStarDoesNotPassOverAColumnThatNamesObjects() throws SQLException {
         change(
                 "CREATE TABLE pointers (id int PRIMARY KEY, target regclass)",
