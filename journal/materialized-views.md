@@ -21,4 +21,8 @@ A review found that a view which is refreshed faster than it is copied kept a ne
 alternative, but then `up` would return before a small one could be read. So a view is awaited until a refresh overtakes it.
 A view that Tidewater's role cannot reach also made `postgres install` refuse a database that 0.4.0 had accepted. It is now only left out.
 
+**A refresh that a grant hid.** A receipt of the row's last writer said nothing of the writers before it, so old rows were served until the comparison ended.
+Now each statement that writes the row tells which stamp it replaced, by its own snapshot, and only a notice that found the known stamp explains a new one. The old row's `xmax` shows a refresh that came in between.
+Closing the view during every comparison* would also cover a refresh later in the grant's own transaction, but each `GRANT … ON ALL TABLES` would then fail reads.
+
 **Cost.** A refresh costs a whole copy and an insert for each row in the feed. A view that is refreshed faster than it is copied never opens.

@@ -103,6 +103,8 @@ class MaterializedViewTest extends OnEachVersion {
                 "ANALYZE m",
                 "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC",
                 "REVOKE ALL ON m FROM PUBLIC",
+                "GRANT SELECT ON m TO PUBLIC; REVOKE ALL ON m FROM PUBLIC",
+                "ALTER TABLE m RENAME id TO key; GRANT SELECT ON m TO PUBLIC",
                 "CREATE INDEX ON m (v)",
                 "ALTER MATERIALIZED VIEW m RENAME v TO w",
                 "CREATE SCHEMA s; ALTER MATERIALIZED VIEW m SET SCHEMA s",
@@ -121,10 +123,33 @@ class MaterializedViewTest extends OnEachVersion {
         rig.expectRepairs();
         rig.start();
         rig.stopCapture();
-        rig.sql(CHANGE, rig.asUnannounced(CONCURRENTLY), "GRANT SELECT ON m TO PUBLIC");
+        rig.sql(CHANGE, "GRANT SELECT ON m TO PUBLIC; " + rig.asUnannounced(CONCURRENTLY));
         rig.startCapture();
         Eventually.until(
                 "it is copied", () -> rig.query("TABLE m").equals(rig.contents().get("m")));
+    }
+
+    @Test
+    void laterDdlDoesNotHideAnUnseenRefreshAtAnyPosition() throws IOException {
+        rig.sql(SCHEMA);
+        rig.set("source.audit_interval", "1h");
+        rig.start();
+        for (String ddl : List.of(
+                "GRANT SELECT ON m TO PUBLIC",
+                "ALTER MATERIALIZED VIEW m RENAME TO n; ALTER TABLE n RENAME TO m",
+                CONCURRENTLY)) {
+            rig.stopCapture();
+            rig.sql(CHANGE, rig.asUnannounced(CONCURRENTLY), CHANGE);
+            long between = rig.endOfLog();
+            rig.sql(ddl, CHANGE);
+            long after = rig.endOfLog();
+            rig.startCapture();
+            assertNoOldRowsAt(after);
+            assertNoOldRowsAt(between);
+
+            rig.sql(rig.asUnannounced(CONCURRENTLY) + "; " + ddl + "; " + CHANGE);
+            assertNoOldRowsAt(rig.endOfLog());
+        }
     }
 
     @Test

@@ -92,11 +92,11 @@ record Outline(
         return namesake.filter(oid -> oid != known.oid()).map(_ -> "its name");
     }
 
-    /** @param writers the transactions whose notices may be on their way */
-    boolean mayBeRefreshedUnseen(SourceTable known, Supplier<Set<Long>> writers) {
+    /** @param wrote whether DDL whose notices are on their way wrote these parts, among which a stamp is negative */
+    boolean mayBeRefreshedUnseen(SourceTable known, BiPredicate<Long, List<Long>> wrote) {
         return known.isMaterializedView()
                 && !ties.continues(known.ties())
-                && !writers.get().containsAll(ties.published().values());
+                && !wrote.test(known.oid(), List.of(-known.ties().published().getOrDefault(known.oid(), 0L)));
     }
 
     /**

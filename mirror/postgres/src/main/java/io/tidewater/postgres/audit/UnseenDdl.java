@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -154,6 +155,8 @@ final class UnseenDdl {
         Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
         Supplier<Map<Long, FoundTable>> found =
                 Suppliers.memoize(() -> FoundTable.of(receipts.link(), oids, catalog.authorship()));
+        BiPredicate<Long, List<Long>> wrote =
+                (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit);
         for (long oid : oids) {
             Optional<MirroredTable> table = known(oid);
             List<Long> leaves = table.map(it -> it.source().leaves()).orElse(List.of());
@@ -172,8 +175,7 @@ final class UnseenDdl {
             Optional<String> earlierDamage = Optional.ofNullable(
                             putOff.containsKey(oid) ? found.get().get(oid) : null)
                     .flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
-            if (now != null
-                    && now.mayBeRefreshedUnseen(table.get().source(), putOff.containsKey(oid) ? writers : Set::of)) {
+            if (now != null && now.mayBeRefreshedUnseen(table.get().source(), wrote)) {
                 requests.announce(oid);
                 catalog.copyAgain(table.get(), MirrorCatalog.MAY_BE_REFRESHED);
             } else if (!putOff.containsKey(oid)) {
@@ -189,11 +191,7 @@ final class UnseenDdl {
                                         receipts.seenByAwaitedDdl(leaves, endOfCommit),
                                         endOfCommit));
             } else {
-                now.unexplainedDamage(
-                                table.get().source(),
-                                awaited.keySet(),
-                                writers,
-                                (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit))
+                now.unexplainedDamage(table.get().source(), awaited.keySet(), writers, wrote)
                         .ifPresentOrElse(
                                 damage -> onDamage.accept(table.get(), damage),
                                 () -> suspectRewrite(table.get(), now, endOfCommit));

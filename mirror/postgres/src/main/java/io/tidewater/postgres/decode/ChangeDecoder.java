@@ -242,6 +242,7 @@ public final class ChangeDecoder {
             }
             case Notice.Recomputed recomputed -> ddl.recomputed(recomputed);
             case Notice.Rewriting rewriting -> catalog.files().explain(rewriting);
+            case Notice.Restamped restamped -> ddl.restamped(restamped);
             case Notice.Dropped dropped -> ddl.dropped(dropped);
             case Notice.Doubted(long oid) -> announce.accept(oid);
             case Notice.Access access -> facts.access().announce(access);

@@ -44,6 +44,7 @@ final class DoubtfulNotices {
             case Notice.Rewritten(long oid) -> copyAgain(oid);
             case Notice.Recomputed recomputed -> copyAgain(recomputed.oid());
             case Notice.Rewriting rewriting -> copyAgain(rewriting.oid());
+            case Notice.Restamped restamped -> copyAgain(restamped.oid());
             case Notice.Dropped dropped -> copyAgain(dropped.oid());
             case Notice.Doubted(long oid) -> ask(oid, announce);
             case Notice.Renamed renamed -> {

@@ -157,6 +157,7 @@ final class ExpectedTables {
                         .forEach(table -> expect(table, Optional.empty()));
             case Notice.Doubted _,
                     Notice.Rewriting _,
+                    Notice.Restamped _,
                     Notice.Access _,
                     Notice.Learned _,
                     Notice.View _,

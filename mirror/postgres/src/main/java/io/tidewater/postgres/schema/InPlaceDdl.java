@@ -86,6 +86,12 @@ public final class InPlaceDdl {
                         .addAll(notice.columns()));
     }
 
+    public void restamped(Notice.Restamped notice) {
+        catalog.find(notice.oid())
+                .filter(view -> notice.mayCoverRefreshOf(view.source()))
+                .ifPresent(view -> catalog.copyAgain(view, MirrorCatalog.MAY_BE_REFRESHED));
+    }
+
     public void renamed(Notice.Renamed notice) {
         notice.changes().forEach(catalog.authorship()::note);
         respellings.respelled(notice.spellings());
@@ -218,7 +224,7 @@ public final class InPlaceDdl {
                 .ifPresent(table -> restartFeed(table, notice));
     }
 
-    /** A grant or other DDL on a materialized view covers the trace of a refresh that fired no event trigger. */
+    /** A grant or other DDL on a materialized view covers the trace of an unseen refresh later in its transaction. */
     private void excludeUnseenRefresh(MirroredTable view, Set<Long> replaced) {
         if (replaced.isEmpty()) {
             catalog.doubt(view, Set.of());

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Notice.Rewritten.class, name = "rewritten"),
     @JsonSubTypes.Type(value = Notice.Recomputed.class, name = "recomputed"),
     @JsonSubTypes.Type(value = Notice.Rewriting.class, name = "rewriting"),
+    @JsonSubTypes.Type(value = Notice.Restamped.class, name = "restamped"),
     @JsonSubTypes.Type(value = Notice.Doubted.class, name = "doubted"),
     @JsonSubTypes.Type(value = Notice.Renamed.class, name = "renamed"),
     @JsonSubTypes.Type(value = Notice.Dropped.class, name = "dropped"),
@@ -103,6 +104,17 @@ public sealed interface Notice {
 
     /** DDL that the log tells of is about to replace this file of a table or partition. */
     record Rewriting(long oid, long file) implements Notice {}
+
+    /**
+     * DDL has given a materialized view new {@link LogTies}.
+     *
+     * @param found the stamp that it replaced, or zero if that is unknown
+     */
+    record Restamped(long oid, long found) implements Notice {
+        public boolean mayCoverRefreshOf(SourceTable view) {
+            return !Objects.equals(view.ties().published().get(oid), found);
+        }
+    }
 
     /** A transaction that may not see the newest catalog has changed the table, so it should be described afresh. */
     record Doubted(long oid) implements Notice {}

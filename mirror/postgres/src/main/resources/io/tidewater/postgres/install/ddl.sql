@@ -338,6 +338,9 @@ BEGIN
     PERFORM @mirror@.before_ddl(TG_TAG, statement, nested, pg_catalog.current_schemas(true), pg_catalog.current_setting('search_path'));
     RETURN;
   END IF;
+  IF TG_EVENT OPERATOR(pg_catalog.=) 'ddl_command_end' AND TG_TAG OPERATOR(pg_catalog.~) '^(GRANT|REVOKE|ALTER TABLE|(ALTER|REFRESH) MATERIALIZED VIEW)$' THEN
+    PERFORM @mirror@.announce_restamps(@mirror@.replaced_stamps());
+  END IF;
   PERFORM pg_catalog.set_config('@mirror@.named', '', true);
   PERFORM @mirror@.after_ddl(TG_EVENT, TG_TAG, statement);
   named := pg_catalog.string_to_array(pg_catalog.ltrim(pg_catalog.current_setting('@mirror@.named', true)), ' ');

@@ -55,8 +55,9 @@ BEGIN
     ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT value::bigint FROM json_each_text(message #> '{table,ties,toasts}')
       UNION ALL SELECT unnest(ARRAY[(message ->> 'file')::bigint, reltoastrelid::bigint]) FROM pg_class
       WHERE message ->> 'kind' = 'rewriting' AND oid = (message ->> 'oid')::oid),
-    -- Column 0 stands for how the table is stored.
+    -- Column 0 stands for how the table is stored, and a negative number for the stamp that a materialized view had.
     ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT 0 WHERE message ->> 'kind' = 'rewriting'
+      UNION ALL SELECT -(message ->> 'found')::bigint WHERE message ->> 'found' <> '0'
       UNION ALL SELECT attnum FROM pg_attribute
       WHERE attrelid = (message ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
   FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL

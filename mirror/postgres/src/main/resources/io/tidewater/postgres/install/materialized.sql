@@ -49,3 +49,38 @@ BEGIN RETURN ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384 AND (
   THEN c.xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))) END)
   FROM pg_class c WHERE c.oid = ev_class AND relnamespace <> '@mirror@'::regnamespace));
 END $$;
+
+-- The rows of materialized views in pg_class that the caller's snapshot has, and that someone may have replaced since.
+CREATE OR REPLACE FUNCTION @mirror@.replaced_stamps () RETURNS jsonb LANGUAGE plpgsql STABLE
+SET
+  search_path = pg_catalog,
+  pg_temp
+SET
+  enable_seqscan = off
+SET
+  jit = off AS $$
+BEGIN RETURN (SELECT jsonb_agg(found_row) FROM pg_rewrite, LATERAL (
+  SELECT c.oid AS id, c.xmin AS stamp, c.xmax AS replacer FROM pg_class c WHERE c.oid = ev_class AND relkind = 'm' AND c.xmax <> '0' OFFSET 0) found_row
+  WHERE ev_class >= 16384);
+END $$;
+
+-- A grant or other DDL covers the trace of a refresh that fired no event trigger, so the first in each transaction
+-- says which stamp it found. That is none if its own transaction wrote that unseen, or another came in between while it waited.
+CREATE OR REPLACE FUNCTION @mirror@.announce_restamps (replaced jsonb) RETURNS void LANGUAGE plpgsql STRICT
+SET
+  search_path = pg_catalog,
+  pg_temp
+SET
+  enable_seqscan = off
+SET
+  jit = off AS $$
+DECLARE restamped oid[] := @mirror@.restamped_materialized();
+  own xid[] := @mirror@.own_transactions();
+BEGIN
+  IF @mirror@.is_own_ddl() OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
+  PERFORM @mirror@.emit(json_build_object('kind', 'restamped', 'oid', id::bigint,
+    'found', CASE WHEN replacer = ANY (own) AND stamp <> ALL (own) THEN stamp::text::bigint ELSE 0 END))
+  FROM jsonb_to_recordset(replaced) found_row(id oid, stamp xid, replacer xid)
+  WHERE id = ANY (restamped) AND @mirror@.obstacle(id) IS NULL
+    AND (stamp <> ALL (own) OR NOT EXISTS (SELECT FROM @mirror@.receipts WHERE writer = pg_current_xact_id() AND relation = id::bigint));
+END $$;
