@@ -33,6 +33,9 @@ Converted columns have no bounds, so a filter on one skips none of the older fil
 The scan sees a read's lower bound on `_position` or `_commit_time`. It is compared with the newest missing entry, and not with the feed's first, so a quiet table's reader is never stopped.
 A subquery that gives the bound is computed first, and the query goes on with the constant. A bound from a join is not seen. Checkpoints of format 3 do not say whether anything expired, so there every position before the feed's start but zero counts as missing.
 
+A constant bound was once trusted to reach its scan. It does not above a window, `DISTINCT ON`, `LIMIT` or `max`, as in the usual query for each key's last change, nor in `FILTER`. So when a scan has no start and its feed has gaps, those are checked too.
+The companion keeps to itself what `postgres_fdw` does not send. There such a scan is refused if it fetches either column.
+
 ## An independent try
 
 A tester (a model) ran 144 random changes of type, name, key and columns on six tables of PostgreSQL 18, with a restart, and after each compared every entry with what the feed had shown before. None was lost, changed or invented. With the built-in source it tried a drop and recreation, renames, expiry and eight ways to write a bound.

@@ -13,7 +13,7 @@ import java.util.function.BiPredicate;
 
 /** Follows some columns of tables through a query, to the slots that have their very values. */
 final class ChosenColumns {
-    record Column(Relation.Table table, Relation.Attribute attribute) {}
+    record Column(Plan.Scan scan, Relation.Attribute attribute) {}
 
     private final SetMultimap<Slot, Column> columns = HashMultimap.create();
 
@@ -42,9 +42,14 @@ final class ChosenColumns {
         if (step instanceof Plan.Scan scan) {
             scan.slots().stream()
                     .filter(slot -> isChosen.test(scan.table(), scan.column(slot)))
-                    .forEach(slot -> columns.put(slot, new Column(scan.table(), scan.column(slot))));
+                    .forEach(slot -> columns.put(slot, new Column(scan, scan.column(slot))));
         } else if (step instanceof Plan.Select select) {
             select.outputs().forEach(output -> columns.putAll(output.slot(), of(output.value())));
+        } else if (step instanceof Plan.Grouping grouping) {
+            grouping.keys().forEach(key -> columns.putAll(key.slot(), of(key.value())));
+            grouping.aggregates()
+                    .forEach(total ->
+                            Pushdown.picked(total).ifPresent(value -> columns.putAll(total.slot(), of(value))));
         } else if (step instanceof Plan.Reference reference) {
             for (int i = 0; i < reference.slots().size(); i++) {
                 columns.putAll(

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds the lower bounds of chosen columns that no scan is told of: those that come from other rows, those of another
- * type, and those of an expression. Each gets a query for its least value. One that comes from the chosen columns' own tables is no bound.
+ * type, those of an expression, and those above a step such as a window. Each gets a query for its least value. One that comes from the chosen columns' own tables is no bound.
  */
 public final class LowerBounds {
     private static final Operation FLOOR = Operation.sql("floor_bound", "TRY_CAST(floor($0) AS BIGINT)");
@@ -35,10 +35,14 @@ public final class LowerBounds {
 
     private static final Operation LEAST_ELEMENT = Operation.sql("least_element", "list_min($0)");
 
-    /** @param least gives at most one row, with an integer or a timestamp */
-    public record Bound(Relation.Table table, int columnId, boolean inclusive, Plan.Select least) {}
+    /**
+     * @param plain whether it compares the column itself with a value that is known before the run
+     * @param least gives at most one row, with an integer or a timestamp
+     */
+    public record Bound(Plan.Scan scan, int columnId, boolean inclusive, boolean plain, Plan.Select least) {}
 
     private final ChosenColumns chosen;
+    private final boolean wantsPlain;
     private final List<Plan> steps = new ArrayList<>();
 
     /** What the slots of correlated steps stand for. */
@@ -52,7 +56,9 @@ public final class LowerBounds {
     /** The values that have a bound of their own. */
     private final List<Expr> bounded = new ArrayList<>();
 
-    private LowerBounds(Plan.Select query, BiPredicate<Relation.Table, Relation.Attribute> isChosen) {
+    private LowerBounds(
+            Plan.Select query, BiPredicate<Relation.Table, Relation.Attribute> isChosen, boolean wantsPlain) {
+        this.wantsPlain = wantsPlain;
         chosen = new ChosenColumns(query, isChosen);
         query.walk(steps::add);
         steps.stream()
@@ -64,14 +70,19 @@ public final class LowerBounds {
 
     /**
      * @param watched an expression cannot be solved for its column, so its bound is found only within these ranges, as their upper end
+     * @param wantsPlain whether to find the plain bounds too, since a scan may not have been told of them
      * @throws PgException if the least value of one cannot be computed by itself
      */
     public static List<Bound> in(
             Plan.Select query,
             BiPredicate<Relation.Table, Relation.Attribute> isChosen,
-            BiFunction<Relation.Table, Relation.Attribute, List<Range<Long>>> watched) {
-        var bounds = new LowerBounds(query, isChosen);
-        bounds.steps.stream().flatMap(LowerBounds::conditions).distinct().forEach(each -> bounds.search(each, false));
+            BiFunction<Relation.Table, Relation.Attribute, List<Range<Long>>> watched,
+            boolean wantsPlain) {
+        var bounds = new LowerBounds(query, isChosen, wantsPlain);
+        bounds.steps.stream()
+                .flatMap(step -> Stream.concat(conditions(step), outputs(step).flatMap(it -> filters(it.value()))))
+                .distinct()
+                .forEach(each -> bounds.search(each, false));
         var formulas = new ColumnFormulas(bounds.steps, bounds.chosen);
         List<Plan.Scan> begun = bounds.bounded.stream()
                 .flatMap(formulas::of)
@@ -130,16 +141,17 @@ public final class LowerBounds {
     private void note(Expr side, Comparison comparison, Expr operand) {
         Set<ChosenColumns.Column> columns = columnsOf(side);
         boolean inclusive = comparison == Comparison.AT_LEAST || comparison == Comparison.EQUAL;
+        boolean plain = chosen.has(side) && operand.isKnownEarly();
         if (columns.isEmpty() || !(inclusive || comparison == Comparison.GREATER)) {
             return;
-        } else if (chosen.has(side) && operand.isKnownEarly()) {
+        } else if (plain && !wantsPlain) {
             bounded.add(side);
             return;
         }
         least(uncorrelated(operand), inclusive).ifPresent(least -> {
             bounded.add(side);
             columns.forEach(column ->
-                    found.add(new Bound(column.table(), column.attribute().id(), inclusive, least)));
+                    found.add(new Bound(column.scan(), column.attribute().id(), inclusive, plain, least)));
         });
     }
 
@@ -152,8 +164,8 @@ public final class LowerBounds {
                     new Expr.Constant(range.upperEndpoint(), SqlType.INT8),
                     Expr.nothing(SqlType.INT8));
             least(uncorrelated(start), true)
-                    .ifPresent(least -> found.add(
-                            new Bound(test.scan().table(), test.column().id(), true, least)));
+                    .ifPresent(least ->
+                            found.add(new Bound(test.scan(), test.column().id(), true, false, least)));
         }
     }
 
@@ -249,6 +261,12 @@ public final class LowerBounds {
             case Plan.Join join -> join.on().stream();
             default -> Stream.empty();
         };
+    }
+
+    private static Stream<Expr> filters(Expr value) {
+        return value instanceof Aggregate call
+                ? Stream.of(call.clauses().filter())
+                : value.children().stream().flatMap(LowerBounds::filters);
     }
 
     private static Stream<Plan.Projection> outputs(Plan step) {

@@ -143,13 +143,17 @@ public final class Pushdown {
         }
     }
 
-    /** The least or the greatest value is one of the values. */
     private void pick(Projection total) {
-        if (total.value() instanceof Aggregate call
-                && PICKING.contains(call.function())
-                && call.arguments().size() == 1) {
-            Origin.exactly(call.arguments().getFirst()).ifPresent(input -> flow.feeds(here(input), here(total.slot())));
-        }
+        picked(total).flatMap(Origin::exactly).ifPresent(input -> flow.feeds(here(input), here(total.slot())));
+    }
+
+    /** The least or the greatest value is one of the values. */
+    static Optional<Expr> picked(Projection total) {
+        return total.value() instanceof Aggregate call
+                        && PICKING.contains(call.function())
+                        && call.arguments().size() == 1
+                ? Optional.of(call.arguments().getFirst())
+                : Optional.empty();
     }
 
     /** The rows of {@code items} matter only where all the conjuncts are true. */

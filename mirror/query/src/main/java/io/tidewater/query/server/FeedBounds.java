@@ -1,6 +1,5 @@
 package io.tidewater.query.server;
 
-import io.tidewater.scan.snapshot.FeedChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.dialect.Relation;
@@ -12,11 +11,14 @@ import io.tidewater.engine.Answer;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.FeedChecks;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.LongVector;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -36,36 +38,57 @@ final class FeedBounds {
                         subquery -> valueOf(subquery, query, run))
                 .map(settled -> query.with(plan.derived(settled)))
                 .orElse(query);
-        LowerBounds.in(
-                        result.plan().translation().plan(),
-                        (table, column) -> ordersEntries(plan, table, column),
-                        (table, column) -> query.scope().snapshot().lostStarts(idOf(plan, table), column.id()))
-                .forEach(bound -> check(bound, query, run));
+        // As within a scan, the latest of its plain bounds counts.
+        Map<Plan.Scan, Filter> plain = new HashMap<>();
+        for (LowerBounds.Bound bound : LowerBounds.in(
+                result.plan().translation().plan(),
+                (table, column) -> ordersEntries(plan, table, column),
+                (table, column) -> query.scope().snapshot().lostStarts(idOf(plan, table), column.id()),
+                result.requests().stream().anyMatch(request -> passesGapsInSilence(request, query)))) {
+            Optional<Filter> start = startOf(bound, query, run);
+            if (bound.plain()) {
+                start.ifPresent(from -> plain.merge(bound.scan(), from, Filter::and));
+            } else {
+                start.ifPresent(from -> check(bound.scan(), from, query));
+            }
+        }
+        plain.forEach((scan, from) -> check(scan, from, query));
         return result;
     }
 
     /** For a scan of the companion's, which may keep a bound to itself. Nobody would then be told of missing entries. */
     static void requireOwnStart(BoundQuery scan) {
-        int position = ChangeColumns.POSITION.id();
         for (ScanRequest request : scan.requests()) {
-            if (request.feed()
-                    && (request.uses(position) || request.uses(ChangeColumns.COMMIT_TIME.id()))
-                    && !FeedChecks.hasStart(request.filter())
-                    && !scan.scope().snapshot().lostStarts(request.tableId(), position).isEmpty()) {
+            if (passesGapsInSilence(request, scan)
+                    && (request.uses(ChangeColumns.POSITION.id()) || request.uses(ChangeColumns.COMMIT_TIME.id()))) {
                 throw PgException.unsupported(
-                                "reading a change feed that lacks older entries without a plain bound, in a statement that needs the companion")
-                        .withHint("Add _position >= a constant or a parameter, such as oldest_position of tidewater.tables.");
+                                "in a statement that needs the companion, reading a change feed that lacks older entries without a plain bound")
+                        .withHint(
+                                "Add _position >= a constant or a parameter, such as oldest_position of tidewater.tables.");
             }
         }
     }
 
-    /** Plans a scan that begins at the bound's least value, which fails if entries are missing there. */
-    private static void check(LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
-        if (valueOf(bound.least(), query, run).map(Expr::constant).orElse(null) instanceof Long least) {
-            int table = idOf(query.plan(), bound.table());
-            Filter from = Filter.above(bound.columnId(), new Value.OfLong(least), bound.inclusive());
-            var _ = query.scope().snapshot().plan(new ScanRequest(table, true, List.of(), from, null, List.of()));
-        }
+    private static boolean passesGapsInSilence(ScanRequest request, BoundQuery query) {
+        return request.feed()
+                && !FeedChecks.hasStart(request.filter())
+                && !query.scope()
+                        .snapshot()
+                        .lostStarts(request.tableId(), ChangeColumns.POSITION.id())
+                        .isEmpty();
+    }
+
+    private static Optional<Filter> startOf(
+            LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
+        return valueOf(bound.least(), query, run).map(Expr::constant).orElse(null) instanceof Long least
+                ? Optional.of(Filter.above(bound.columnId(), new Value.OfLong(least), bound.inclusive()))
+                : Optional.empty();
+    }
+
+    /** Plans a scan that begins there, which fails if entries are missing. */
+    private static void check(Plan.Scan scan, Filter from, BoundQuery query) {
+        int table = idOf(query.plan(), scan.table());
+        var _ = query.scope().snapshot().plan(new ScanRequest(table, true, List.of(), from, null, List.of()));
     }
 
     private static int idOf(QueryPlan plan, Relation.Table table) {

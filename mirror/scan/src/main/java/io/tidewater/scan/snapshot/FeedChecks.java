@@ -40,9 +40,8 @@ public final class FeedChecks {
         long time = startsAfter(filter, ChangeColumns.COMMIT_TIME);
         // Formats before 4 do not say whether anything is missing, and so have no time for it. There, a reader who
         // begins at zero has read nothing, and gets what is kept.
-        boolean asksForMissing = missing.timeMicros() == 0
-                ? position > 0
-                : hasStart(filter) && time < missing.timeMicros();
+        boolean asksForMissing =
+                missing.timeMicros() == 0 ? position > 0 : hasStart(filter) && time < missing.timeMicros();
         if (asksForMissing && position < missing.position().value()) {
             throw new ReadException(
                     ReadException.Reason.MISSED,
@@ -59,7 +58,8 @@ public final class FeedChecks {
 
     /** Whether a read with this filter says where it begins. */
     public static boolean hasStart(Filter filter) {
-        return startsAfter(filter, ChangeColumns.POSITION) != OPEN || startsAfter(filter, ChangeColumns.COMMIT_TIME) != OPEN;
+        return startsAfter(filter, ChangeColumns.POSITION) != OPEN
+                || startsAfter(filter, ChangeColumns.COMMIT_TIME) != OPEN;
     }
 
     /** See {@link Snapshot#lostStarts}. */

@@ -163,6 +163,12 @@ class FeedHistoryIT {
                 "SELECT id FROM FEED WHERE _position > (SELECT max(last) READER AND id > 0)",
                 "SELECT id FROM FEED WHERE _position > (SELECT last::float8 READER)",
                 "SELECT id FROM FEED WHERE _position >= (SELECT last + 0.5 READER)",
+                "SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY _position DESC) n FROM FEED) f WHERE n = 1 AND _position > (SELECT last READER)",
+                "SELECT id FROM (SELECT DISTINCT ON (id) * FROM FEED ORDER BY id, _position DESC) f WHERE _commit_time > (SELECT at READER)",
+                "SELECT id FROM (SELECT * FROM FEED ORDER BY _position DESC LIMIT 5) f WHERE _position > (SELECT last READER)",
+                "SELECT id FROM FEED GROUP BY id HAVING max(_position) > (SELECT last READER)",
+                "SELECT id FROM (SELECT id, max(_position) p FROM FEED GROUP BY id) f JOIN readers ON p > last WHERE name = '%s'",
+                "SELECT id FROM FEED GROUP BY id HAVING count(*) FILTER (WHERE _position > (SELECT last READER)) > 0",
                 "WITH r AS (SELECT last READER) SELECT id FROM FEED WHERE _position > (TABLE r)",
                 "WITH f AS (SELECT _position p, id FROM FEED) SELECT id FROM f WHERE p > (SELECT last READER)")) {
             String query =
@@ -181,8 +187,10 @@ class FeedHistoryIT {
             assertThat(read("live", inserts + form.formatted(behind))).as(form).containsExactly(MISSED);
         }
         for (String form : List.of(
+                "> %d AND _commit_time > '2000-01-01' AND _position <= (SELECT max(_position) FROM \"jobs$changes\")",
                 "- 9000000 < %d",
-                "NOT IN (SELECT %d FROM readers)", "> %d AND extract(year FROM _commit_time) > 2000")) {
+                "NOT IN (SELECT %d FROM readers)",
+                "> %d AND extract(year FROM _commit_time) > 2000")) {
             assertThat(read("live", inserts + form.formatted(current))).as(form).containsExactly("9");
         }
 
@@ -202,7 +210,9 @@ class FeedHistoryIT {
                 " AND _position - %d > 0".formatted(behind),
                 " AND extract(year FROM _commit_time) > 2000");
         for (String bound : bounds) {
-            assertThat(read("live", rare + bound + " AND _position > 0")).as(bound).containsExactly("1");
+            assertThat(read("live", rare + bound + " AND _position > 0"))
+                    .as(bound)
+                    .containsExactly("1");
         }
 
         change("DROP TABLE docs; CREATE TABLE docs (id int PRIMARY KEY); INSERT INTO docs VALUES (9)");
@@ -211,7 +221,8 @@ class FeedHistoryIT {
             assertThat(read("live", rare + bound)).as(bound).containsExactly("0A000");
         }
         assertThat(read("live", rare + " AND _position > " + behind)).containsExactly(MISSED);
-        assertThat(read("live", rare + " AND _position > " + current + " ORDER BY _position")).containsExactly("9");
+        assertThat(read("live", rare + " AND _position > " + current + " ORDER BY _position"))
+                .containsExactly("9");
         assertThat(read("live", rare)).containsExactly("9");
     }
 
