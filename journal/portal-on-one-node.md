@@ -90,6 +90,21 @@ So the last figures for those events are single runs of unreleased builds: a lag
 **A backlog's cost is open.** One profile was taken on four cores of a busy machine, with 7M rows pending over 4M. A query took 13.8 ms of CPU, against 5.0 before and 6.8 once they were applied; the node was overloaded in all three.
 Of 758 samples, 29% advanced slices and 12% loaded them, and no single method had over 3%. Nothing was changed.
 
+## Smaller runs at `0134d4e5`
+
+Each ran once, on a shared machine at a load of 150 to 250, beside 200 commits a second.
+
+**Tenfold growth.** Small tenants of equal size sent 400 queries a second, in three steps of 30 s after 200 s of warm-up. The heap was 2 GB, the memory cache 50 MB and the disk cache 32 MB.
+
+| run | CPU for each, ms | p99, ms | answers checked, all right |
+|---|---|---|---|
+| `--scale 0.4 --viewers 1000 1200` | 0.88; 0.82; 0.76 | 38; 34; 23 | 2,132 |
+| `--scale 4 --viewers 8100 9700` | 0.93; 0.89; 0.94 | 26; 28; 28 | 2,133 |
+
+That is 1.12 times on average and 1.24 in the last step, against a target of 1.2. At this low rate the node's fixed costs draw the ratio toward 1, so it does not show that the target is met.
+
+**Other data,** at 1M rows and 200 queries a second. All 618 checked answers of `helpdesk` with seed 2 were right, and all 2,033 of `--tenants 1000 --seed 3`. Their p99 was 0.5 to 4.3 s, and neither has been timed on a quiet machine at this commit.
+
 ## Memberships
 
 On a third schema, with three users for each tenant, the table of memberships was taken for a parent. Tables were then stored by user, and some twice.
