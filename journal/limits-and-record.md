@@ -8,6 +8,7 @@
 | How places are shared | By user first, and then by tenant | One flat list of tenants: a user would get more places by varying a setting. |
 | Connection limit | On each node | Across nodes: each login would wait for all of them, or for a time-out when one is cut off. Replicas of PostgreSQL count their own too. |
 | Other nodes' activity | Asked for when someone looks | Gossiped: it would cost something all the time, and be stale. |
+| A signal for each row of a query | One run finds the pids, the session's node signals them, and a second run over the same list of sessions shows the outcomes | A function in the executors: they reorder conditions and may compute a row twice, so they could stop a session that the query rules out. |
 | Failed runs | Counted, with their time | PostgreSQL leaves them out, which hides the statements that time out. |
 | The log | Off by default, one JSON line in the node's log | On: it holds queries' values, and at about 300 bytes a line, 10,000 queries a second write 3 MB a second. That figure is computed, not measured. |
 

@@ -7,6 +7,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -20,6 +21,7 @@ import java.util.function.Function;
  * @param hideable the names in functions' bodies that would mean a temporary table, if the session had one
  * @param hidesRows whether its scans read rows that its reader may learn nothing of, not even their number
  * @param isVolatile whether two runs on the same rows with the same binding may differ
+ * @param signal what must be sent before it runs. A derived one has none.
  */
 public record Translation(
         Plan.Select analyzed,
@@ -34,6 +36,7 @@ public record Translation(
         boolean hidesRows,
         AccessBasis accessBasis,
         boolean isVolatile,
+        Optional<RowSignal> signal,
         Function<Execution, Binding> binder) {
 
     /** Computes what does not depend on rows. Throws if a parameter is not valid for its type. */

@@ -100,6 +100,7 @@ public final class Translator {
                     query.hideable(),
                     hidesRows,
                     query.accessBasis(),
+                    query.signal(),
                     request.catalog()::appliesFilters,
                     0);
         } catch (StackOverflowError e) {
@@ -165,6 +166,7 @@ public final class Translator {
                 from.hideable(),
                 from.hidesRows(),
                 from.accessBasis(),
+                Optional.empty(),
                 appliesFilters,
                 0);
     }
@@ -186,6 +188,7 @@ public final class Translator {
                         from.hideable(),
                         from.hidesRows(),
                         from.accessBasis(),
+                        Optional.empty(),
                         appliesFilters,
                         attempts))
                 : Optional.empty();
@@ -200,6 +203,7 @@ public final class Translator {
             Set<String> hideable,
             boolean hidesRows,
             AccessBasis accessBasis,
+            Optional<RowSignal> signal,
             Predicate<Relation.Table> appliesFilters,
             int attempt) {
         Plan.Select narrowed = ScanFilters.apply(plan, appliesFilters);
@@ -229,6 +233,7 @@ public final class Translator {
                 hidesRows,
                 accessBasis,
                 written.isVolatile(),
+                signal,
                 execution -> bind(Evaluator.of(execution), parameters, hints));
     }
 

@@ -8,6 +8,7 @@ import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.RowSignal;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.LiteralOperands;
 import io.tidewater.dialect.function.ParameterTypes;
@@ -55,7 +56,8 @@ public final class Analysis {
             List<Relation> guarded,
             Set<String> hideable,
             AccessBasis accessBasis,
-            List<Relation.Mention> mentions) {}
+            List<Relation.Mention> mentions,
+            Optional<RowSignal> signal) {}
 
     final Conventions conventions;
 
@@ -136,7 +138,8 @@ public final class Analysis {
                 analysis.views.guarded(),
                 analysis.bodies.hideable(),
                 new AccessBasis(analysis.policies.haveReadTables(), analysis.readers.loans()),
-                analysis.ownViews.mentions());
+                analysis.ownViews.mentions(),
+                analysis.effects.signal(rows));
     }
 
     /**

@@ -269,6 +269,11 @@ final class CallAnalyzer {
     }
 
     private Expr hosted(String name, List<Expr> arguments) {
+        if (SignalCall.FUNCTIONS.contains(name) && !arguments.getFirst().isKnownEarly()) {
+            var signal = SignalCall.of(functions, name, arguments.getFirst());
+            expressions.analysis.effects.note(signal);
+            return signal.value();
+        }
         List<Expr> texts = arguments.stream()
                 .map(argument -> TextForms.print(functions, argument))
                 .toList();

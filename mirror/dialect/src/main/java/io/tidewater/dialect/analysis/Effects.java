@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.RowSignal;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -9,6 +10,7 @@ import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A statement's calls of functions that act. They are computed once, before it runs, so each is allowed only in a place
@@ -17,13 +19,20 @@ import java.util.List;
 final class Effects {
     private final List<Expr.Hosted> calls = new ArrayList<>();
     private final List<Expr.Hosted> settingReads = new ArrayList<>();
+    private final List<SignalCall> signals = new ArrayList<>();
     private boolean readsClock;
+    private boolean sleeps;
 
     void noteClock() {
         readsClock = true;
     }
 
+    void note(SignalCall call) {
+        signals.add(call);
+    }
+
     void note(Expr.Hosted call) {
+        sleeps |= call.sleeps();
         if (call.sleeps() && readsClock) {
             throw PgException.unsupported("pg_sleep after clock_timestamp() in one statement");
         } else if (!call.sleeps() && CatalogFunction.ACTING.contains(call.function())) {
@@ -59,6 +68,16 @@ final class Effects {
         }
     }
 
+    /** Its query is bound more than once, so nothing else in that may act. */
+    Optional<RowSignal> signal(Rows result) {
+        if (signals.isEmpty()) {
+            return Optional.empty();
+        } else if (signals.size() > 1 || sleeps || !calls.isEmpty()) {
+            throw signals.getFirst().refusal();
+        }
+        return Optional.of(signals.getFirst().in(result));
+    }
+
     private static boolean mayChange(Expr.Hosted call, Expr.Hosted read) {
         Object wanted = read.arguments().isEmpty()
                 ? "role"
@@ -87,7 +106,7 @@ final class Effects {
                 .sum();
     }
 
-    private static boolean alwaysComputes(Expr value, Expr part) {
+    static boolean alwaysComputes(Expr value, Expr part) {
         boolean chooses = value instanceof Call call && call.operation().has(Operation.Trait.LENIENT);
         return value.equals(part)
                 || value.children().stream()

@@ -7,6 +7,7 @@ import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Execution;
+import io.tidewater.dialect.RowSignal;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.engine.Answer;
@@ -300,6 +301,7 @@ final class QueryRunner implements AutoCloseable {
             reads.checkAge(startNanos);
         });
         activity.started(query.statement(), start, running);
+        var signals = new RowSignals(shared, client);
         Function<@Nullable Snapshot, T> work = snapshot -> QueryEngine.work(reads::checkWanted, () -> {
             if (snapshot != null) {
                 description.check(snapshot, query.query());
@@ -332,6 +334,11 @@ final class QueryRunner implements AutoCloseable {
                         authorize(plan),
                         snapshot,
                         shared.mirror().latest(Database.LIVE).orElseThrow());
+            }
+            Optional<RowSignal> signal = plan.translation().signal();
+            if (runs && signal.isPresent()) {
+                scope.noteReached(signals.send(signal.get(), bound));
+                bound = bound.with(plan); // Binds the outcomes.
             }
             T result = action.apply(new SessionRun(
                     bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove()));

@@ -113,6 +113,15 @@ final class QuerySession implements Session {
             }
             case Command.Declare declare -> {
                 PreparedQuery prepared = runner.prepare(sql, declare.query(), declaredTypes);
+                if (prepared.reading()
+                        .translated()
+                        .plan()
+                        .translation()
+                        .signal()
+                        .isPresent()) {
+                    throw PgException.unsupported("a cursor that cancels or terminates a session for each row")
+                            .withHint("Run the query without a cursor.");
+                }
                 yield statement(
                         prepared.parameters(),
                         List::of,

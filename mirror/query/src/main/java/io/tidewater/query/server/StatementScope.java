@@ -5,6 +5,7 @@ import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.RowSignal;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
@@ -45,6 +46,7 @@ final class StatementScope implements RunScope {
     private final Map<Relation.Table, SystemRows> tables = new HashMap<>();
     private final SettingChanges changes;
     private @Nullable Snapshot snapshot;
+    private List<Integer> reachedPids = List.of();
 
     /** @param snapshot null for a statement that is not expected to need a read */
     StatementScope(
@@ -65,6 +67,10 @@ final class StatementScope implements RunScope {
         this.snapshot = snapshot;
         this.reads = reads;
         changes = new SettingChanges(client.settings());
+    }
+
+    void noteReached(List<Integer> pids) {
+        reachedPids = pids;
     }
 
     SettingChanges changes() {
@@ -218,6 +224,8 @@ final class StatementScope implements RunScope {
             case "pg_cancel_backend" -> shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), false);
             case "pg_terminate_backend" ->
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), true);
+            case RowSignal.REACHED ->
+                SystemRows.arrayText(reachedPids.stream().map(String::valueOf).toList());
             case "pg_stat_statements_reset" -> {
                 shared.activity().resetCosts(client);
                 yield "";

@@ -264,6 +264,10 @@ class SharingTest {
             assertThat(rows(ana, "SELECT usename FROM pg_stat_activity")).containsExactly("ana");
             assertThat(failure(ana, "SELECT pg_terminate_backend(" + ownersSession + ")"))
                     .isEqualTo("42501");
+            assertThat(failure(
+                            ana,
+                            "SELECT pg_terminate_backend(pid - pid + " + ownersSession + ") FROM pg_stat_activity"))
+                    .isEqualTo("42501");
         }
     }
 
