@@ -119,7 +119,7 @@ final class Conversation {
             case 'P' -> parse();
             case 'B' -> bind();
             case 'D' -> describe();
-            case 'E' -> complete(portals.run(names.portal(in.readString()), in.readInt(), false));
+            case 'E' -> execute();
             case 'C' -> close();
             case 'H' -> out.flush();
             case 'S' -> transaction.commitIfImplicit();
@@ -246,6 +246,7 @@ final class Conversation {
     }
 
     private Prepared prepare(Lexer.Span span, List<PgType> declaredTypes) {
+        session.noteStatement(span.sql());
         client.startStatement(session);
         try {
             long bytes = bytesToParse(span);
@@ -255,9 +256,10 @@ final class Conversation {
             Optional<SessionCommand> command = SessionCommand.parse(span.sql());
             if (command.orElse(null) instanceof SessionCommand.Execute execute) {
                 transaction.checkNotFailed();
-                return new Prepared.OfSession(new ExecuteStatement(execute, names, session, client), declaredTypes);
+                return new Prepared.OfSession(
+                        span.sql(), new ExecuteStatement(execute, names, session, client), declaredTypes);
             } else if (command.isPresent()) {
-                return new Prepared.Command(command.get(), declaredTypes, commands.fields(command.get()));
+                return new Prepared.Command(span.sql(), command.get(), declaredTypes, commands.fields(command.get()));
             }
             transaction.checkNotFailed();
             return Prepared.OfSession.of(session, span.sql(), declaredTypes);
@@ -277,6 +279,12 @@ final class Conversation {
         portal.parameters.readNumbersBy(session::literalRules);
         portal.parameters.readTextAs(client.settings().state().inputStyle());
         out.send(MessageWriter.BIND_COMPLETE);
+    }
+
+    private void execute() throws IOException {
+        Portal portal = names.portal(in.readString());
+        session.noteStatement(portal.prepared().sql());
+        complete(portals.run(portal, in.readInt(), false));
     }
 
     private void describe() {
@@ -330,6 +338,7 @@ final class Conversation {
         if (session.isStandby() != reportedStandby) {
             reportStandby();
         }
+        session.noteIdle(transaction.status());
         out.readyForQuery(transaction.status().code);
         if (!holdsReply) {
             out.flush();

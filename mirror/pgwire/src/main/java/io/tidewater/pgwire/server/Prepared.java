@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement: the session's, a {@link SessionCommand}, or the empty one. */
 sealed interface Prepared {
+    String sql();
+
     List<PgType> parameterTypes();
 
     /** See {@link Statement#printedParameters}. */
@@ -36,11 +38,13 @@ sealed interface Prepared {
     }
 
     final class OfSession implements Prepared {
+        private final String sql;
         private final Statement statement;
         private final List<PgType> parameterTypes;
         private @Nullable List<Field> described;
 
-        OfSession(Statement statement, List<PgType> declaredTypes) {
+        OfSession(String sql, Statement statement, List<PgType> declaredTypes) {
+            this.sql = sql;
             this.statement = statement;
             List<PgType> used = statement.parameterTypes();
             // A client may declare parameters that the statement does not use.
@@ -51,7 +55,12 @@ sealed interface Prepared {
         }
 
         static OfSession of(Session session, String sql, List<PgType> declaredTypes) {
-            return new OfSession(session.prepare(sql, declaredTypes), declaredTypes);
+            return new OfSession(sql, session.prepare(sql, declaredTypes), declaredTypes);
+        }
+
+        @Override
+        public String sql() {
+            return sql;
         }
 
         Statement statement() {
@@ -80,9 +89,15 @@ sealed interface Prepared {
         }
     }
 
-    record Command(SessionCommand command, List<PgType> parameterTypes, List<Field> fields) implements Prepared {}
+    record Command(String sql, SessionCommand command, List<PgType> parameterTypes, List<Field> fields)
+            implements Prepared {}
 
-    record Empty(List<PgType> parameterTypes, List<Field> fields) implements Prepared {}
+    record Empty(List<PgType> parameterTypes, List<Field> fields) implements Prepared {
+        @Override
+        public String sql() {
+            return "";
+        }
+    }
 
     default boolean runsInFailedTransaction() {
         return this instanceof Empty

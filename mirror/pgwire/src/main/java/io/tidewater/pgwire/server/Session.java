@@ -37,6 +37,12 @@ public interface Session extends AutoCloseable {
     /** A message has come that parses, binds or runs statements. That is when they start. */
     default void noteMessage() {}
 
+    /** The last message parses or runs this statement, which the server may answer by itself. */
+    default void noteStatement(String sql) {}
+
+    /** All that the client has asked is done. */
+    default void noteIdle(TransactionStatus status) {}
+
     /** A transaction starts with the last message, which may be long before {@link #begin}. */
     default void noteTransaction() {}
 

@@ -19,18 +19,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Transaction {
-    enum Status {
-        IMPLICIT('I'),
-        BLOCK('T'),
-        FAILED('E');
-
-        final char code;
-
-        Status(char code) {
-            this.code = code;
-        }
-    }
-
     private record Savepoint(String name, SessionSettings.Saved settings, Runnable undoPortals, Runnable undoSession) {}
 
     private static final int MAX_SAVEPOINTS = 10_000;
@@ -41,7 +29,7 @@ final class Transaction {
     private final Session session;
     private final StatementNamespace names;
     private final List<Savepoint> savepoints = new ArrayList<>();
-    private Status status = Status.IMPLICIT;
+    private TransactionStatus status = TransactionStatus.IMPLICIT;
     /** Fixed by the first query, since only that waits for the defaults that the session inherits. */
     private @Nullable TransactionMode mode;
 
@@ -57,12 +45,12 @@ final class Transaction {
         this.names = names;
     }
 
-    Status status() {
+    TransactionStatus status() {
         return status;
     }
 
     boolean inBlock() {
-        return status != Status.IMPLICIT;
+        return status != TransactionStatus.IMPLICIT;
     }
 
     /** The statements of one message form a block too, though it ends by itself. */
@@ -82,7 +70,7 @@ final class Transaction {
     }
 
     void checkNotFailed() {
-        if (status == Status.FAILED) {
+        if (status == TransactionStatus.FAILED) {
             throw new PgException(
                     SqlState.IN_FAILED_SQL_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block");
@@ -98,7 +86,7 @@ final class Transaction {
     }
 
     void afterPreparing(Prepared prepared) {
-        if (status == Status.BLOCK
+        if (status == TransactionStatus.BLOCK
                 && mode().isolation().keepsSnapshot()
                 && prepared instanceof Prepared.OfSession it
                 && it.statement().isQuery()) {
@@ -121,7 +109,7 @@ final class Transaction {
             client.notice(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         changeMode(change);
-        status = Status.BLOCK;
+        status = TransactionStatus.BLOCK;
     }
 
     void changeMode(ModeChange change) {
@@ -150,10 +138,10 @@ final class Transaction {
             client.notice(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
         }
         TransactionMode ended = mode();
-        boolean commit = command.commit() && status != Status.FAILED;
+        boolean commit = command.commit() && status != TransactionStatus.FAILED;
         finish(commit);
         if (command.chain()) {
-            status = Status.BLOCK;
+            status = TransactionStatus.BLOCK;
             mode = ended;
             start();
         }
@@ -172,14 +160,14 @@ final class Transaction {
             finish(false);
             return;
         }
-        status = Status.FAILED;
+        status = TransactionStatus.FAILED;
         if (savepoints.isEmpty()) {
             leaveSession(false);
         }
     }
 
     void finish(boolean commit) {
-        status = Status.IMPLICIT;
+        status = TransactionStatus.IMPLICIT;
         mode = null;
         settingsAtBegin = null;
         asked = ModeChange.NONE;
@@ -230,7 +218,7 @@ final class Transaction {
         client.settings().restore(savepoints.getLast().settings());
         savepoints.getLast().undoPortals().run();
         savepoints.getLast().undoSession().run();
-        status = Status.BLOCK;
+        status = TransactionStatus.BLOCK;
     }
 
     private int indexOf(String name) {

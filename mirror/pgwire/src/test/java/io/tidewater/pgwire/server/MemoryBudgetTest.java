@@ -58,7 +58,7 @@ class MemoryBudgetTest {
     @Test
     void aStatementThatCannotBeKeptIsRefusedOrRunsOnceIfItIsUnnamed() {
         var budget = new MemoryBudget(HEAP, Duration.ofMillis(1));
-        var statement = new Prepared.Command(null, List.of(), List.of());
+        var statement = new Prepared.Command("", null, List.of(), List.of());
         try (var account = budget.new Account()) {
             var names = new StatementNamespace(account);
             names.weighNextStatement(MB, 100 * MB);

@@ -12,6 +12,8 @@ import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;
+import io.tidewater.query.system.CatalogRows;
+import io.tidewater.query.system.PrivilegeRows;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.warm.Workload;
 import java.io.BufferedOutputStream;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,28 +82,33 @@ public final class Activity {
         });
     }
 
-    /** Fills {@code pg_stat_activity}. */
-    public void listSessions(Client viewer, SystemRows out) {
+    /**
+     * Fills {@code pg_stat_activity}.
+     *
+     * @param users the mirror's, with the owner first
+     */
+    public void listSessions(Client viewer, List<String> users, SystemRows out) {
         for (Reply reply : askAll(viewer, Verb.LIST_SESSIONS, 0)) {
             for (Sessions.Line line : reply.sessions()) {
+                boolean idles = line.state() != Sessions.State.ACTIVE;
                 out.add()
+                        .with("datid", CatalogRows.databaseOid(line.database()))
                         .with("datname", line.database())
                         .with("pid", line.processId())
+                        .with(
+                                "usesysid",
+                                PrivilegeRows.userOid(line.user(), users).orElse(null))
                         .with("usename", line.user())
                         .with("application_name", line.application())
                         .with("client_addr", line.address())
                         .with("backend_start", instant(line.connectedMicros()))
-                        .with(
-                                "xact_start",
-                                Optional.ofNullable(line.transactionMicros())
-                                        .map(Activity::instant)
-                                        .orElse(null))
+                        .with("client_port", line.port())
+                        .with("xact_start", instant(line.transactionMicros()))
                         .with("query_start", instant(line.queryMicros()))
-                        .with(
-                                "state",
-                                line.lane() != null
-                                        ? "active"
-                                        : line.transactionMicros() != null ? "idle in transaction" : "idle")
+                        .with("state_change", instant(line.stateMicros()))
+                        .with("wait_event_type", idles ? "Client" : null)
+                        .with("wait_event", idles ? "ClientRead" : null)
+                        .with("state", line.state().text)
                         .with("query", line.query())
                         .with("lane", line.lane())
                         .with("node", reply.node());
@@ -150,8 +158,8 @@ public final class Activity {
         return true;
     }
 
-    private static Instant instant(long micros) {
-        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    private static @Nullable Instant instant(@Nullable Long micros) {
+        return micros == null ? null : Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     }
 
     private List<Reply> askAll(Client asker, Verb verb, int processId) {

@@ -7,13 +7,13 @@ import io.tidewater.engine.RunningQuery;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.server.TransactionStatus;
 import io.tidewater.query.warm.Workload;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +27,27 @@ public final class Sessions {
             String user,
             String application,
             @Nullable String address,
+            @Nullable Integer port,
             long connectedMicros,
             @Nullable Long transactionMicros,
-            long queryMicros,
+            @Nullable Long queryMicros,
+            long stateMicros,
+            State state,
             String query,
             @Nullable String lane) {}
+
+    enum State {
+        ACTIVE("active"),
+        IDLE("idle"),
+        IN_BLOCK("idle in transaction"),
+        IN_FAILED_BLOCK("idle in transaction (aborted)");
+
+        final String text;
+
+        State(String text) {
+            this.text = text;
+        }
+    }
 
     enum Signalled {
         YES,
@@ -39,37 +55,55 @@ public final class Sessions {
         DENIED
     }
 
-    /** @param running null once the statement has finished */
     private record Doing(
             String application,
             String sql,
-            Instant since,
-            @Nullable RunningQuery running) {}
+            @Nullable Instant queryStart,
+            @Nullable Instant transactionStart,
+            State state,
+            Instant since) {}
 
     /** One session's line. Its own thread writes it, and any thread reads it. */
     public final class Entry implements AutoCloseable {
         private final Client client;
         private final Instant connected;
         private volatile Doing doing;
-        private volatile @Nullable Instant transactionStart;
+
+        /** Set while a query holds a place or rows, which that of a cursor does in an idle session too. */
+        private volatile @Nullable RunningQuery running;
 
         private Entry(Client client, Instant connected) {
             this.client = client;
             this.connected = connected;
-            doing = new Doing(application(), "", connected, null);
+            doing = new Doing(application(), "", null, null, State.IDLE, connected);
         }
 
-        public void transactionBegan(@Nullable Instant start) {
-            transactionStart = start;
+        public void began(String sql, Instant now, Instant transactionStart) {
+            doing = new Doing(application(), sql, now, transactionStart, State.ACTIVE, now);
         }
 
-        public void started(String sql, Instant now, RunningQuery query) {
-            doing = new Doing(application(), sql, now, query);
+        public void idles(TransactionStatus status, Instant now, Instant transactionStart) {
+            State state = switch (status) {
+                case IMPLICIT -> State.IDLE;
+                case BLOCK -> State.IN_BLOCK;
+                case FAILED -> State.IN_FAILED_BLOCK;
+            };
+            Doing last = doing;
+            doing = new Doing(
+                    application(),
+                    last.sql(),
+                    last.queryStart(),
+                    state == State.IN_BLOCK ? transactionStart : null,
+                    state,
+                    now);
+        }
+
+        public void started(RunningQuery query) {
+            running = query;
         }
 
         public void finished() {
-            Doing last = doing;
-            doing = new Doing(last.application(), last.sql(), last.since(), null);
+            running = null;
         }
 
         private String application() {
@@ -77,19 +111,22 @@ public final class Sessions {
         }
 
         private Line line() {
+            RunningQuery query = running;
             Doing now = doing;
-            RunningQuery running = now.running();
             return new Line(
                     client.database(),
                     client.processId(),
                     client.user(),
                     now.application(),
                     addressOf(client),
+                    client.address() instanceof InetSocketAddress from ? from.getPort() : null,
                     micros(connected),
-                    Optional.ofNullable(transactionStart).map(Sessions::micros).orElse(null),
+                    now.transactionStart() == null ? null : micros(now.transactionStart()),
+                    now.queryStart() == null ? null : micros(now.queryStart()),
                     micros(now.since()),
+                    now.state(),
                     now.sql().strip(),
-                    running == null ? null : running.stage().toString());
+                    query == null ? null : query.stage().toString());
         }
 
         @Override
@@ -122,7 +159,7 @@ public final class Sessions {
 
     List<Line> seenBy(String viewer) {
         return sessions.values().stream()
-                .filter(entry -> mayControl(viewer, entry.client.user()))
+                .filter(entry -> mayControl(viewer, entry.client.user()) && !Workload.isRehearsal(entry.client))
                 .map(Entry::line)
                 .toList();
     }

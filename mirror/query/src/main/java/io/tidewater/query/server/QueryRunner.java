@@ -26,6 +26,7 @@ import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
+import io.tidewater.pgwire.server.TransactionStatus;
 import io.tidewater.query.activity.Sessions;
 import io.tidewater.query.activity.StatementRun;
 import io.tidewater.query.server.PreparedQuery.Reading;
@@ -119,12 +120,15 @@ final class QueryRunner implements AutoCloseable {
         transactions++;
     }
 
-    void beginTransaction() {
-        activity.transactionBegan(transactionStart);
+    void noteStatement(String sql) {
+        activity.began(sql, messageArrival, transactionStart);
+    }
+
+    void noteIdle(TransactionStatus status) {
+        activity.idles(status, environment.now(), transactionStart);
     }
 
     void endTransaction() {
-        activity.transactionBegan(null);
         activity.finished();
     }
 
@@ -251,10 +255,9 @@ final class QueryRunner implements AutoCloseable {
     /** @param isRead whether the work runs the statement. The queries that it runs for that then all have one position. */
     <T> T atOnePosition(String statement, boolean isRead, Function<Standpoint, T> work) {
         long startNanos = environment.nanoTime();
-        Instant start = environment.now();
         var running = new RunningQuery(client.user(), reads::checkWanted);
         Runnable check = () -> {
-            activity.started(statement, start, running); // Each of those queries has taken its place there.
+            activity.started(running); // Each of those queries has taken its place there.
             reads.checkWanted();
             reads.checkAge(startNanos);
         };
@@ -292,7 +295,6 @@ final class QueryRunner implements AutoCloseable {
             Function<SessionRun, T> action,
             Consumer<T> discard) {
         long startNanos = environment.nanoTime();
-        Instant start = environment.now();
         QueryPlan expected = query.reading().translated().plan();
         Tenant tenant = tenant(expected);
         record.runs(expected.form(), tenant, parameters);
@@ -300,7 +302,7 @@ final class QueryRunner implements AutoCloseable {
             reads.checkWanted();
             reads.checkAge(startNanos);
         });
-        activity.started(query.statement(), start, running);
+        activity.started(running);
         var signals = new RowSignals(shared, client);
         Function<@Nullable Snapshot, T> work = snapshot -> QueryEngine.work(reads::checkWanted, () -> {
             if (snapshot != null) {

@@ -16,6 +16,7 @@ import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
+import io.tidewater.pgwire.server.TransactionStatus;
 import io.tidewater.query.view.ViewCommand;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
@@ -190,7 +191,6 @@ final class QuerySession implements Session {
     @Override
     public void begin(TransactionMode mode) {
         reads.beginTransaction(mode.isolation().keepsSnapshot());
-        runner.beginTransaction();
         isReadOnly = mode.readOnly();
         companion.begin(mode.readOnly());
     }
@@ -217,6 +217,16 @@ final class QuerySession implements Session {
     @Override
     public void noteMessage() {
         runner.noteMessage();
+    }
+
+    @Override
+    public void noteStatement(String sql) {
+        runner.noteStatement(sql);
+    }
+
+    @Override
+    public void noteIdle(TransactionStatus status) {
+        runner.noteIdle(status);
     }
 
     @Override

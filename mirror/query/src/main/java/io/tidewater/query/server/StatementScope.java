@@ -139,7 +139,8 @@ final class StatementScope implements RunScope {
             case "indexes" -> StatusRows.indexes(snapshot(), rights, rows);
             case "views" -> StatusRows.views(namespace, rights, rows);
             case "tables" -> StatusRows.tables(snapshot(), rights, rows);
-            case "pg_stat_activity" -> shared.activity().listSessions(client, rows);
+            case "pg_stat_activity" ->
+                shared.activity().listSessions(client, shared.users().names(), rows);
             case "statements" -> shared.activity().listCosts(client, rows);
             case "pg_settings" ->
                 client.settings()

@@ -314,13 +314,13 @@ public final class CatalogRows {
 
             case "pg_tablespace" -> out.add().with("oid", 1663).with("spcname", "pg_default");
             case "pg_database" -> {
-                addDatabase(4, "live", out);
-                addDatabase(5, "applied", out);
+                addDatabase("live", out);
+                addDatabase("applied", out);
                 namespace
                         .server()
                         .database()
                         .filter(name -> !name.matches("live|applied"))
-                        .ifPresent(name -> addDatabase(6, name, out));
+                        .ifPresent(name -> addDatabase(name, out));
             }
 
             default -> {}
@@ -379,10 +379,19 @@ public final class CatalogRows {
         }
     }
 
-    private void addDatabase(long oid, String name, SystemRows out) {
+    /** Any other name is the source's. */
+    public static long databaseOid(String name) {
+        return switch (name) {
+            case "live" -> 4;
+            case "applied" -> 5;
+            default -> 6;
+        };
+    }
+
+    private void addDatabase(String name, SystemRows out) {
         SourceServer server = namespace.server();
         out.add()
-                .with("oid", oid)
+                .with("oid", databaseOid(name))
                 .with("datname", name)
                 .with("datlocprovider", server.provider())
                 .with("datcollate", server.collate())

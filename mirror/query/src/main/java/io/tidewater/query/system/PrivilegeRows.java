@@ -40,7 +40,12 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
     }
 
     static long oid(Role role, List<String> users) {
-        return users.contains(role.name()) ? OWNER_OID + users.indexOf(role.name()) : role.oid() + users.size();
+        return userOid(role.name(), users).orElse(role.oid() + users.size());
+    }
+
+    public static Optional<Long> userOid(String name, List<String> users) {
+        int index = users.indexOf(name);
+        return index < 0 ? Optional.empty() : Optional.of(OWNER_OID + index);
     }
 
     private static void addRole(Role role, List<String> users, SystemRows out) {

@@ -109,4 +109,4 @@ SELECT
 FROM
   pg_catalog.pg_stat_activity
 WHERE
-  state = 'active';
+  lane IS NOT NULL;

@@ -111,6 +111,47 @@ class RowSignalsTest {
         assertTargetsLive();
     }
 
+    /** The first session sends the statements, and the second has only set its name. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            BEGIN | state = 'idle in transaction' AND query = 'BEGIN' AND xact_start = query_start
+            BEGIN; DECLARE c CURSOR FOR TABLE numbers; FETCH c | state = 'idle in transaction' AND query = 'FETCH c'
+            BEGIN; SELECT nothing | state = 'idle in transaction (aborted)' AND query = 'SELECT nothing'
+            SHOW work_mem | state = 'idle' AND xact_start IS NULL AND query = 'SHOW work_mem'
+            SELECT 2 | state_change > (SELECT min(state_change) FROM %s) AND wait_event = 'ClientRead'
+            """)
+    void conditionsSeeEveryStatementOfASession(String statements, String condition) throws SQLException {
+        try (var statement = first.createStatement()) {
+            statement.execute(statements);
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).isEqualTo("42703");
+        }
+
+        assertThat(rows(
+                        owner,
+                        "SELECT pg_terminate_backend(pid) FROM " + targets + " AND " + condition.formatted(targets)))
+                .containsExactly("t");
+        assertThat(rows(second, "SELECT 1")).containsExactly("1");
+    }
+
+    @Test
+    void aSessionThatTookAnotherNameIsSpared() throws SQLException {
+        rows(second, "SET application_name = other");
+
+        assertThat(rows(owner, "SELECT pg_terminate_backend(pid) FROM " + targets))
+                .containsExactly("t");
+        assertThat(rows(second, "SELECT 1")).containsExactly("1");
+    }
+
+    @Test
+    void sessionsJoinTheirRolesAndDatabases() throws SQLException {
+        assertThat(rows(
+                        owner,
+                        "SELECT DISTINCT rolname, d.datname FROM pg_roles r, pg_database d, " + targets
+                                + " AND r.oid = usesysid AND d.oid = datid AND client_port > 0"))
+                .containsExactly("tidewater|live");
+    }
+
     @Test
     void explainSignalsOnlyWithAnalyze() throws SQLException {
         rows(owner, "EXPLAIN SELECT pg_terminate_backend(pid) FROM " + targets);
@@ -154,7 +195,6 @@ class RowSignalsTest {
     private Connection target() throws SQLException {
         Connection target = server.connect();
         rows(target, "SET application_name = " + name);
-        rows(target, "SELECT 1");
         return target;
     }
 
