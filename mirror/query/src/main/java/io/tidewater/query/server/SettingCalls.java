@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -32,11 +33,17 @@ final class SettingCalls implements Statement {
 
     private interface Argument extends Function<Values, @Nullable String> {}
 
+    private record Literal(String text) implements Argument {
+        @Override
+        public String apply(Values parameters) {
+            return text;
+        }
+    }
+
     private sealed interface Call {
         /** @param local gives {@code t} for true */
         record SetConfig(Argument name, Argument value, Argument local) implements Call {}
 
-        /** Of the role or one of the application's own settings. Others may depend on a read. */
         record CurrentSetting(String name, boolean missingOk) implements Call {}
     }
 
@@ -146,7 +153,22 @@ final class SettingCalls implements Statement {
                 }
                 items.add(item.get());
             } while (tokens.acceptSymbol(","));
-            return Optional.of(items).filter(_ -> tokens.atEnd()).map(List::copyOf);
+            return Optional.of(items)
+                    .filter(_ -> tokens.atEnd() && items.stream().noneMatch(item -> mayNeedRead(item.call, items)))
+                    .map(List::copyOf);
+        }
+
+        /** The role, the application's own settings, and one that is read to be put back later, are the session's alone. */
+        private static boolean mayNeedRead(Call call, List<Item> all) {
+            return call instanceof Call.CurrentSetting(String name, var _)
+                    && !SessionSettings.isCustom(name)
+                    && !name.equals(SessionSettings.ROLE)
+                    && all.stream().noneMatch(other -> changes(other.call, name));
+        }
+
+        private static boolean changes(Call call, String name) {
+            return call instanceof Call.SetConfig(Literal(String changed), var _, var _)
+                    && Ascii.equalsIgnoreCase(changed, name);
         }
 
         private Optional<Item> item() {
@@ -175,8 +197,7 @@ final class SettingCalls implements Statement {
 
         private Optional<Call> currentSetting() {
             Token name = tokens.next();
-            if (name.kind() != Token.Kind.STRING
-                    || !(SessionSettings.isCustom(name.text()) || name.text().equals(SessionSettings.ROLE))) {
+            if (name.kind() != Token.Kind.STRING) {
                 return Optional.empty();
             }
             boolean missingOk = tokens.acceptSymbol(",");
@@ -202,7 +223,7 @@ final class SettingCalls implements Statement {
                 return Optional.empty();
             }
             return switch (token.kind()) {
-                case STRING -> Optional.of(_ -> token.text());
+                case STRING -> Optional.of(new Literal(token.text()));
                 case PARAMETER -> parameter(token, PgType.TEXT, cast ? CAST_TO_TEXT : TEXTS);
                 default -> token.isKeyword("null") ? Optional.of(_ -> null) : Optional.empty();
             };

@@ -54,6 +54,15 @@ class SettingCallsTest {
         assertThat(rows(live, "SHOW tidewater.position")).containsExactly("");
     }
 
+    /** As asyncpg does before it looks up a type. */
+    @Test
+    void aSettingMayBeReadAndThenChanged() throws SQLException {
+        rows(live, "SET jit = on");
+        assertThat(rows(live, "SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new"))
+                .containsExactly("on|off");
+        assertThat(rows(live, "SHOW jit")).containsExactly("off");
+    }
+
     @Test
     void aStatementThatFailsHalfwayLeavesNoSettingChanged() throws SQLException {
         assertThat(failure(live, "SELECT set_config('app.tenant', '7', false), set_config('role', 'absent', false)"))
