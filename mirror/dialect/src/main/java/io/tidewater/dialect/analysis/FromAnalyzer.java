@@ -254,7 +254,7 @@ final class FromAnalyzer {
 
     /** Tools list a table's columns without ORDER BY, since PostgreSQL finds them by an index that has them in order. */
     private static Sequence sequenceOf(Relation.Table table, List<NamedValue> columns, List<Expr> key) {
-        return table.schema().equals("pg_catalog") && table.name().equals("pg_attribute")
+        return Input.listsColumns(table)
                 ? Sequence.by(Stream.of("attrelid", "attnum")
                         .map(name -> SortKey.ascending(
                                 FromNamespace.find(columns, name).orElseThrow().value()))

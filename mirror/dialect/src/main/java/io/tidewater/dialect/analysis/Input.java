@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -74,11 +75,23 @@ record Input(Plan plan, FromNamespace names, List<SortKey> order, Sequence seque
             return new Input(
                     placed, both, List.of(), sequence.placed(place.slot()).then(right.knownOrder()));
         }
+        if (!join.keepsRight() && knownOrder().keys().isEmpty() && listsColumns(right.plan)) {
+            return new Input(join, both, List.of(), right.knownOrder());
+        }
         return new Input(
                 join,
                 both,
                 List.of(),
                 join.keepsRight() ? Sequence.NONE : knownOrder().then(right.knownOrder()));
+    }
+
+    /** Whether it is {@code pg_attribute}, which lends its order to a join from either side. */
+    static boolean listsColumns(Relation.Table table) {
+        return table.schema().equals("pg_catalog") && table.name().equals("pg_attribute");
+    }
+
+    private static boolean listsColumns(Plan rows) {
+        return rows instanceof Plan.Scan scan && listsColumns(scan.table());
     }
 
     /** Under a table's name, and new names for the first of its columns. */

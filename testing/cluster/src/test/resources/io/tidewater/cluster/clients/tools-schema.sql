@@ -17,6 +17,11 @@ CREATE TABLE events_listed PARTITION OF events_mid FOR VALUES IN ('it''s', NULL)
 CREATE TABLE events_unlisted PARTITION OF events_mid DEFAULT;
 CREATE TABLE events_rest PARTITION OF events DEFAULT;
 INSERT INTO events SELECT * FROM generate_series(-4, 5), unnest(ARRAY['it''s', 'b', NULL]) kind, unnest(ARRAY[0, 1, NULL]) n;
+CREATE EXTENSION hstore;
+CREATE EXTENSION ltree;
+CREATE TABLE articles (id int PRIMARY KEY, words tsvector, facts hstore, topic ltree, fee money, pick jsonpath, shown bool);
+INSERT INTO articles VALUES (1, $$'it''s':1A,2B,3C,16383 'a\\ b' é:7$$, $$"a\"\\"=>"é, \"=>", b=>NULL, ""=>"NULL"$$, 'top.a_1', '-1234.05', '$.a[*] ? (@ > 1)', true),
+  (2, '', '', '', '-92233720368547758.08', '$', NULL), (3, NULL, hstore('k', repeat('a"', 50000)), NULL, '0.5', NULL, NULL);
 CREATE TABLE spread (id int PRIMARY KEY) PARTITION BY HASH (id);
 CREATE TABLE spread_0 PARTITION OF spread FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
