@@ -85,8 +85,10 @@ public record ClientEncoding(String name, Charset charset) {
         boolean isText = printed == null
                 ? scalar.isString() || scalar == PgType.JSON || scalar == PgType.JSONB || scalar == PgType.UNKNOWN
                 : printed.type() == PrintedType.XML || printed.type() instanceof UserType;
-        if (isText && (printed == null ? type.isArray() : printed.array() || printed.layout() != null)) {
-            throw PgException.unsupported("the binary form of an array or a row of texts in the encoding " + name)
+        boolean listsTexts = printed != null && printed.type().typeName().matches("tsvector|hstore");
+        boolean hasParts = printed == null ? type.isArray() : printed.array() || printed.layout() != null;
+        if (listsTexts || (isText && hasParts)) {
+            throw PgException.unsupported("the binary form of a value with several texts in the encoding " + name)
                     .withHint("Use UTF8.");
         }
         return isText;

@@ -41,6 +41,12 @@ final class PrintedInput {
                     PrintedType.REGPROC,
                     PrintedType.REGPROCEDURE,
                     PrintedType.REGROLE -> Integer.toUnsignedString(in.getInt());
+            case PrintedType.JSONPATH -> {
+                if (in.get() != 1) {
+                    throw invalid(type);
+                }
+                yield value(PgType.TEXT, in, in.remaining());
+            }
             case PrintedType.INET, PrintedType.CIDR -> network(type, in);
             case PrintedType own
             when own.bounds().isPresent() -> range(own.bounds().orElseThrow(), in);

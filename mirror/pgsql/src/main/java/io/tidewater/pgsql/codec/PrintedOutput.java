@@ -37,17 +37,33 @@ final class PrintedOutput {
             LayoutOutput.writeBinary(layout, text, zone, out);
         } else if (type instanceof PrintedType own) {
             builtIn(own, text, zone, out);
-        } else if (type instanceof UserType user
-                && (user.isEnum() || user.typeName().equals("citext"))) {
+        } else if (type instanceof UserType user && user.isEnum()) {
             out.putText(text);
         } else {
-            throw refusal(type);
+            switch (type.typeName()) {
+                case "citext" -> out.putText(text);
+                case "hstore" -> DocumentOutput.hstore(text, out);
+                case "ltree" -> versioned(text, out);
+                default -> throw refusal(type);
+            }
         }
+    }
+
+    private static void versioned(String text, Buffer out) {
+        out.put(1);
+        out.putText(text);
     }
 
     private static void builtIn(PrintedType type, String text, ZoneId zone, Buffer out) {
         switch (type) {
             case XML -> out.putText(text);
+            case JSONPATH -> versioned(text, out);
+            case TSVECTOR -> DocumentOutput.tsvector(text, out);
+            case MONEY -> {
+                // Every locale prints all the digits.
+                String sign = CharMatcher.anyOf("-(").matchesAnyOf(text) ? "-" : "";
+                out.putLong(Long.parseLong(sign + CharMatcher.inRange('0', '9').retainFrom(text)));
+            }
             case INET, CIDR -> Inet.parse(text).writeBinary(type == PrintedType.CIDR, out);
             case MACADDR, MACADDR8 -> out.put(HexFormat.ofDelimiter(":").parseHex(text));
             case POINT, BOX, LSEG, LINE, CIRCLE ->

@@ -168,6 +168,15 @@ class ToolsIT {
     }
 
     @Test
+    void documentsAndMoneyHaveTheirBinaryForms() {
+        assertSameOutput(TOOLS.resolve("python/bin/python").toString(), "-c", """
+                import psycopg, sys
+                link = psycopg.connect(sys.argv[1], autocommit=True)
+                rows = link.pgconn.exec_params(b"TABLE articles ORDER BY id", [], result_format=1)
+                print([rows.get_value(row, column) for row in range(3) for column in range(rows.nfields)])""");
+    }
+
+    @Test
     void odbc() {
         assertSameOutput("/usr/bin/python3", SCRIPTS.resolve("odbc_client.py").toString());
     }
