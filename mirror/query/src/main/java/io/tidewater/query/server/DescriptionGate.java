@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.pgsql.PgException;
@@ -39,14 +40,22 @@ final class DescriptionGate {
         return isAwaited.test(snapshot.database()) && !PROBE.matcher(query).matches();
     }
 
-    /** Lets a starting node learn the source's defaults, since a pool keeps what its first connection is told. */
-    void awaitFirstSnapshot() {
+    /**
+     * Lets a starting node learn the source's defaults, since a pool keeps what its first connection is told. A login waits and
+     * fails as a query would. Only the owner gets in without them, to ask why the node cannot start.
+     */
+    void awaitFirstSnapshot(String user) {
         long start = environment.nanoTime();
-        while (isAwaited.test(Attributes.NONE)
-                && reads.latest().isEmpty()
-                && environment.nanoTime() - start < LOGIN_PATIENCE.toNanos()) {
+        while (lacksDefaults() && environment.nanoTime() - start < LOGIN_PATIENCE.toNanos()) {
             environment.sleep(POLL);
         }
+        if (lacksDefaults() && !user.equals(ClusterConfig.OWNER)) {
+            var _ = reads.probe();
+        }
+    }
+
+    private boolean lacksDefaults() {
+        return isAwaited.test(Attributes.NONE) && reads.latest().isEmpty();
     }
 
     /** A snapshot at which the query has a meaning. */

@@ -104,7 +104,7 @@ final class QueryRunner implements AutoCloseable {
         conventions = new SessionConventions(
                 client, Description.isAwaited(shared.context().config()), rights::startingSettings);
         description = new DescriptionGate(shared.context(), reads);
-        description.awaitFirstSnapshot();
+        description.awaitFirstSnapshot(client.user());
         reads.latest().ifPresent(this::follow);
         rights.checkLogin();
         activity = shared.activity().sessions().register(client, environment.now(), rights.connectionLimit());

@@ -1,5 +1,10 @@
 package io.tidewater.query.server;
 
+import io.tidewater.table.access.User;
+import io.tidewater.table.access.Selection;
+import io.tidewater.table.access.Grants;
+import io.tidewater.pgwire.server.ScramVerifier;
+import java.util.UUID;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,7 +126,18 @@ class StartingNodeTest {
     }
 
     @Test
-    @KnownBug(value = "A node that cannot load the mirror reports placeholders", failsWith = "what a pool keeps")
+    void aUsersPoolIsToldTheSourcesDefaultsHoweverLongTheStartTakes() throws SQLException {
+        String verifier = ScramVerifier.forPassword("secret").encoded();
+        server.access.update(list ->
+                list.with(new User(UUID.randomUUID(), "portal", verifier, "", new Grants(Selection.ALL, Selection.NONE))));
+        try (Connection early = server.connect("live", "portal", "secret")) {
+            assertThat(early.unwrap(PGConnection.class).getParameterStatus("IntervalStyle"))
+                    .isEqualTo("iso_8601");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "A node that cannot load the mirror reports placeholders to the owner", failsWith = "what a pool keeps")
     void aPoolIsToldTheSourcesDefaults() throws SQLException {
         assertThat(live.unwrap(PGConnection.class).getParameterStatus("IntervalStyle"))
                 .as("what a pool keeps")
