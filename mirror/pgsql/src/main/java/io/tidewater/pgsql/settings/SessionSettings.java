@@ -420,7 +420,10 @@ public final class SessionSettings {
     }
 
     private static PgException unknown(String name) {
-        return new PgException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+        var error = new PgException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+        return name.contains(".")
+                ? error
+                : error.withHint("Only some of PostgreSQL's settings exist here. SHOW ALL lists them.");
     }
 
     private static String key(String name) {

@@ -17,7 +17,7 @@ final class StandardSettings {
 
     /** The planner's switches, which analysts' scripts often set. No answer depends on them. */
     private static final String PLANNER_SWITCHES =
-            "bitmapscan gathermerge hashagg hashjoin incremental_sort indexonlyscan indexscan material memoize mergejoin nestloop parallel_append parallel_hash partition_pruning seqscan sort";
+            "async_append bitmapscan gathermerge hashagg hashjoin incremental_sort indexonlyscan indexscan material memoize mergejoin nestloop parallel_append parallel_hash partition_pruning partitionwise_aggregate partitionwise_join seqscan sort tidscan";
 
     private static final ImmutableList<SettingDefinition> SINGLE = ImmutableList.of(
             SettingDefinition.constant("server_version", "15.0 (Tidewater)").asReported(),
@@ -55,6 +55,7 @@ final class StandardSettings {
             SettingDefinition.duration("statement_timeout", Duration.ZERO),
             SettingDefinition.duration("lock_timeout", Duration.ZERO),
             SettingDefinition.duration("idle_in_transaction_session_timeout", Duration.ZERO),
+            only("idle_session_timeout", "0", "0"),
             // Accepted because no answer depends on them.
             SettingDefinition.bool("default_transaction_deferrable", false),
             SettingDefinition.bool("escape_string_warning", true),
@@ -64,11 +65,14 @@ final class StandardSettings {
             SettingDefinition.bool("synchronize_seqscans", true),
             SettingDefinition.text("synchronous_commit", "on"),
             SettingDefinition.text("work_mem", "4MB"),
+            SettingDefinition.text("maintenance_work_mem", "64MB"),
             SettingDefinition.text("hash_mem_multiplier", "2"),
             SettingDefinition.text("temp_buffers", "8MB"),
             SettingDefinition.text("effective_cache_size", "4GB"),
             SettingDefinition.text("random_page_cost", "4"),
             SettingDefinition.text("seq_page_cost", "1"),
+            SettingDefinition.text("parallel_setup_cost", "1000"),
+            SettingDefinition.text("parallel_tuple_cost", "0.1"),
             SettingDefinition.text("cursor_tuple_fraction", "0.1"),
             SettingDefinition.text("lc_messages", "C"),
             SettingDefinition.integer("max_parallel_workers_per_gather", 2, 0, 1024),

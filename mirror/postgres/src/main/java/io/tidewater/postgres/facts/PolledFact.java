@@ -142,11 +142,12 @@ final class PolledFact implements Fact {
                 WITH relations AS MATERIALIZED (
                   SELECT c.oid, nspname, relname, relkind, (nspname || '.' || relname) COLLATE "default" AS name
                   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                  WHERE (relkind IN ('m', 'f') OR relkind = 'r' AND relpersistence = 'u') AND NOT relispartition
+                  WHERE (relkind IN ('m', 'f') OR relkind = 'r' AND relpersistence = 'u' OR relkind = 'S' AND relpersistence <> 't' AND NOT EXISTS (
+                      SELECT FROM pg_depend WHERE (classid, objid, refclassid) = (c.tableoid, c.oid, c.tableoid))) AND NOT relispartition
                     AND nspname !~ '^tidewater_[0-9a-f]{12}$')
                 SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')),
                   CASE relkind WHEN 'm' THEN 'a materialized view that is ' || split_part(@mirror@.obstacle(oid), ' without ', 1)
-                    WHEN 'f' THEN 'a foreign table' ELSE 'an unlogged table' END
+                    WHEN 'f' THEN 'a foreign table' WHEN 'S' THEN 'a sequence' ELSE 'an unlogged table' END
                 FROM relations WHERE @mirror@.excluded_by(oid) IS NULL AND (relkind <> 'm' OR @mirror@.obstacle(oid) IS NOT NULL)
                   AND (name !~ (@mirror@.settings() ->> 'include_tables') OR name ~ (@mirror@.settings() ->> 'exclude_tables')) IS NOT TRUE""");
     }

@@ -31,6 +31,7 @@ import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.FormerLabels;
+import io.tidewater.table.schema.OwnedSequence;
 import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceNames;
@@ -587,6 +588,7 @@ public final class RelationNamespace {
         }
         if (sourceNames.hasRelation(name.schema(), name.name())
                 && (system == null || name.schema().equals(SystemSchema.OWN))) {
+            explainAbsence(name.schema(), name.name());
             throw new PgException(
                     SqlState.UNDEFINED_TABLE,
                     "relation \"%s.%s\" exists at the source but is not mirrored"
@@ -596,7 +598,12 @@ public final class RelationNamespace {
     }
 
     private void explainAbsence(String schema, String name) {
-        UnmirroredKinds.of(database, schema, name).ifPresent(kind -> {
+        boolean isOwnedSequence = tables.stream()
+                .flatMap(table -> OwnedSequence.of(database, table).stream())
+                .anyMatch(sequence -> sequence.isCalled(schema, name));
+        Optional<String> known =
+                isOwnedSequence ? Optional.of("a sequence") : UnmirroredKinds.of(database, schema, name);
+        known.ifPresent(kind -> {
             throw new PgException(
                     SqlState.UNDEFINED_TABLE,
                     "relation \"%s.%s\" exists at the source but is not mirrored, since it is %s"

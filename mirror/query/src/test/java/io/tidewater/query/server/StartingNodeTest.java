@@ -1,16 +1,15 @@
 package io.tidewater.query.server;
 
-import io.tidewater.table.access.User;
-import io.tidewater.table.access.Selection;
-import io.tidewater.table.access.Grants;
-import io.tidewater.pgwire.server.ScramVerifier;
-import java.util.UUID;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Selection;
+import io.tidewater.table.access.User;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SessionDefaults;
@@ -21,6 +20,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,8 +128,8 @@ class StartingNodeTest {
     @Test
     void aUsersPoolIsToldTheSourcesDefaultsHoweverLongTheStartTakes() throws SQLException {
         String verifier = ScramVerifier.forPassword("secret").encoded();
-        server.access.update(list ->
-                list.with(new User(UUID.randomUUID(), "portal", verifier, "", new Grants(Selection.ALL, Selection.NONE))));
+        server.access.update(list -> list.with(
+                new User(UUID.randomUUID(), "portal", verifier, "", new Grants(Selection.ALL, Selection.NONE))));
         try (Connection early = server.connect("live", "portal", "secret")) {
             assertThat(early.unwrap(PGConnection.class).getParameterStatus("IntervalStyle"))
                     .isEqualTo("iso_8601");
@@ -137,7 +137,9 @@ class StartingNodeTest {
     }
 
     @Test
-    @KnownBug(value = "A node that cannot load the mirror reports placeholders to the owner", failsWith = "what a pool keeps")
+    @KnownBug(
+            value = "A node that cannot load the mirror reports placeholders to the owner",
+            failsWith = "what a pool keeps")
     void aPoolIsToldTheSourcesDefaults() throws SQLException {
         assertThat(live.unwrap(PGConnection.class).getParameterStatus("IntervalStyle"))
                 .as("what a pool keeps")

@@ -13,6 +13,11 @@ import java.util.List;
 public record OwnedSequence(Attributes catalog) {
     public static final String TOPIC = "sequences";
 
+    public boolean isCalled(String schema, String name) {
+        return schema.equals(catalog.values().get("schemaname"))
+                && name.equals(catalog.values().get("sequencename"));
+    }
+
     public static List<OwnedSequence> of(Attributes database, TableSchema table) {
         return SourceView.oidOf(table)
                 .flatMap(oid -> database.get(TOPIC + "." + oid))

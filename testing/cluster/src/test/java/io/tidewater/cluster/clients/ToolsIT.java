@@ -226,6 +226,14 @@ class ToolsIT {
     }
 
     @Test
+    void aScriptMayTuneThePlannerAndLiftTimeOuts() {
+        assertSameOutput("psql", "-X", "-c", """
+                SET maintenance_work_mem = '1GB'; SET enable_partitionwise_join = on; SET parallel_setup_cost = 0;
+                SET idle_session_timeout = 0; SHOW maintenance_work_mem""");
+        assertThat(psql(owner, "SET idle_session_timeout = '1min'").err()).contains("0A000");
+    }
+
+    @Test
     void explainGivesJson() {
         assertThat(psql(owner, "EXPLAIN (ANALYZE, FORMAT JSON) TABLE parcels")
                         .succeeded()
@@ -313,6 +321,10 @@ class ToolsIT {
                 .contains("is not mirrored, since it is a materialized view that is withheld");
         assertThat(psql(owner, "TABLE reports.jottings").err())
                 .contains("is not mirrored, since it is an unlogged table");
+        assertThat(psql(owner, "TABLE reports.events_rest").err()).contains("since it is an unlogged table");
+        assertThat(psql(owner, "TABLE reports.tickets").err()).contains("since it is a sequence");
+        assertThat(psql(owner, "TABLE parcels_id_seq").err()).contains("since it is a sequence");
+        assertThat(psql(owner, "SHOW shared_buffers").err()).contains("42704", "SHOW ALL");
         assertThat(psql(owner, "TABLE spread_0").err()).contains("0A000", "hash");
         assertThat(psql(owner, "SELECT * FROM JSON_TABLE('[]', '$[*]' COLUMNS (n int)) t")
                         .err())

@@ -33,6 +33,7 @@ CREATE TABLE labels_rest PARTITION OF labels DEFAULT;
 INSERT INTO labels VALUES ('x', 'y'), ('x', 'Y'), ('X', 'y');
 CREATE SCHEMA reports;
 CREATE UNLOGGED TABLE reports.jottings ();
+CREATE SEQUENCE reports.tickets;
 CREATE UNLOGGED TABLE reports.events_rest AS SELECT 1;
 CREATE TABLE reports.drafts (id int) PARTITION BY RANGE (id);
 CREATE TABLE reports.labels_rest PARTITION OF reports.drafts DEFAULT;
