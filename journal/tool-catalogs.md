@@ -63,4 +63,18 @@ Superset 4.1.2, psqlODBC 17, pgcli 3.5, ibis 12, dbplyr 2.3 and SQLAlchemy each 
 ibis and SQLAlchemy ask the catalog about the temporary tables and views that they create. Those are described after each statement that may redefine one.
 Asking the companion only when the catalog is read would be cheaper, but that can happen in the middle of one of its own statements.
 
+## Other tables, and more drivers
+
+The tools ran again on a schema with `hstore`, `ltree`, `tsvector`, ranges and partitions, with asyncpg, Django, Knex, Kysely and Postgres.js added, and without dbplyr. So did 133 further statements.
+
+| found | now |
+|---|---|
+| asyncpg could read no table with a type that it must look up. It first reads and changes `jit` in one statement, which was refused. | A bare list of such calls runs in order. |
+| ADBC got most tables' columns shuffled. `pg_attribute` lent its order only as the first table of a join, and the tested table came out right by chance. | It does so from either side, and the test asks for six tables. |
+| ADBC reads only binary values, which `tsvector`, `hstore` and `ltree` lacked. | They have them, as do `money` and `jsonpath`. |
+| `pg_stat_activity` followed only queries, left out comments, and had no `state_change`. A query that signals by it chose other sessions than PostgreSQL would. | The protocol's layer reports each statement and each pause. |
+| A sequence was called missing. | The error says that it is one. |
+
+Left as clear refusals: a hash partition by its name, `DO`, `CALL`, `EXPLAIN EXECUTE`, `pg_partition_tree`, and functions about the server such as `pg_postmaster_start_time`.
+
 dbt's adapter for PostgreSQL, Grafana and pgAdmin could not be installed, so none of them has been run.
