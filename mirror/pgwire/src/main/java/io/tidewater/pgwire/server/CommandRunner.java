@@ -129,7 +129,7 @@ final class CommandRunner {
     private void prepare(String name, List<PgType> types, String sql) {
         client.startStatement(session);
         try {
-            Prepared prepared = Prepared.OfSession.of(session, sql, types);
+            Prepared prepared = new Prepared.OfSession(sql, session.prepare(sql, types), types);
             transaction.afterPreparing(prepared);
             names.addStatement(name, prepared);
         } finally {

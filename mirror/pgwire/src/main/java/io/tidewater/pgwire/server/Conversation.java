@@ -28,6 +28,7 @@ final class Conversation {
 
     private static final int BYTES_TO_PARSE_A_TOKEN = 200;
     private static final int BYTES_OF_A_STATEMENT = 512;
+    private static final int MAX_SHOWN = 16_384;
 
     private final ConnectedClient client;
     private final Session session;
@@ -147,7 +148,7 @@ final class Conversation {
             if (statements.size() > 1) {
                 transaction.noteSharedMessage();
             }
-            Prepared prepared = prepare(statements.get(i), List.of());
+            Prepared prepared = prepare(sql, statements.get(i), List.of());
             Portal portal = names.portalToBind("");
             portal.bind(prepared);
 
@@ -210,7 +211,8 @@ final class Conversation {
 
     private void parse() {
         String name = in.readString();
-        List<Lexer.Span> statements = Lexer.split(in.readString(), Suppliers.memoize(this::literalRules));
+        String sql = in.readString();
+        List<Lexer.Span> statements = Lexer.split(sql, Suppliers.memoize(this::literalRules));
         List<PgType> types = new ArrayList<>();
         // Any other type can be declared only where the statement infers it too.
         Map<Integer, Integer> inferred = new TreeMap<>();
@@ -226,7 +228,7 @@ final class Conversation {
             throw new PgException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
         Prepared prepared =
-                statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(statements.getFirst(), types);
+                statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(sql, statements.getFirst(), types);
         inferred.forEach((index, oid) -> {
             if (!prepared.parameterOids().get(index).equals(oid)) {
                 throw PgException.unsupported("a parameter of the type with OID " + oid);
@@ -245,29 +247,34 @@ final class Conversation {
         out.send(MessageWriter.PARSE_COMPLETE);
     }
 
-    private Prepared prepare(Lexer.Span span, List<PgType> declaredTypes) {
-        session.noteStatement(span.sql());
+    private Prepared prepare(String message, Lexer.Span span, List<PgType> declaredTypes) {
+        String shown = shown(message);
+        session.noteStatement(shown);
         client.startStatement(session);
         try {
             long bytes = bytesToParse(span);
             client.needMemory(bytes);
             // Most of that is garbage once it is parsed.
-            names.weighNextStatement(3L * span.sql().length() + BYTES_OF_A_STATEMENT, bytes / 3);
+            names.weighNextStatement(3L * Math.max(span.sql().length(), shown.length()) + BYTES_OF_A_STATEMENT, bytes / 3);
             Optional<SessionCommand> command = SessionCommand.parse(span.sql());
             if (command.orElse(null) instanceof SessionCommand.Execute execute) {
                 transaction.checkNotFailed();
                 return new Prepared.OfSession(
-                        span.sql(), new ExecuteStatement(execute, names, session, client), declaredTypes);
+                        shown, new ExecuteStatement(execute, names, session, client), declaredTypes);
             } else if (command.isPresent()) {
-                return new Prepared.Command(span.sql(), command.get(), declaredTypes, commands.fields(command.get()));
+                return new Prepared.Command(shown, command.get(), declaredTypes, commands.fields(command.get()));
             }
             transaction.checkNotFailed();
-            return Prepared.OfSession.of(session, span.sql(), declaredTypes);
+            return new Prepared.OfSession(shown, session.prepare(span.sql(), declaredTypes), declaredTypes);
         } catch (PgException e) {
             throw inMessage(e, span);
         } finally {
             client.endStatement();
         }
+    }
+
+    private static String shown(String message) {
+        return message.length() <= MAX_SHOWN ? message : message.substring(0, message.offsetByCodePoints(MAX_SHOWN, -1));
     }
 
     private void bind() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement: the session's, a {@link SessionCommand}, or the empty one. */
 sealed interface Prepared {
+    /** As the client sent it, with its comments, but cut short if it is very long. */
     String sql();
 
     List<PgType> parameterTypes();
@@ -52,10 +53,6 @@ sealed interface Prepared {
                     ? used
                     : Stream.concat(used.stream(), declaredTypes.stream().skip(used.size()))
                             .toList();
-        }
-
-        static OfSession of(Session session, String sql, List<PgType> declaredTypes) {
-            return new OfSession(sql, session.prepare(sql, declaredTypes), declaredTypes);
         }
 
         @Override

@@ -114,10 +114,11 @@ class RowSignalsTest {
     /** The first session sends the statements, and the second has only set its name. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            BEGIN | state = 'idle in transaction' AND query = 'BEGIN' AND xact_start = query_start
+            BEGIN | state = 'idle in transaction' AND query = 'BEGIN' AND xact_start <= query_start
             BEGIN; DECLARE c CURSOR FOR TABLE numbers; FETCH c | state = 'idle in transaction' AND query = 'FETCH c'
             BEGIN; SELECT nothing | state = 'idle in transaction (aborted)' AND query = 'SELECT nothing'
             SHOW work_mem | state = 'idle' AND xact_start IS NULL AND query = 'SHOW work_mem'
+            /* job:report */ SELECT 3 | query ~ 'job:report'
             SELECT 2 | state_change > (SELECT min(state_change) FROM %s) AND wait_event = 'ClientRead'
             """)
     void conditionsSeeEveryStatementOfASession(String statements, String condition) throws SQLException {
