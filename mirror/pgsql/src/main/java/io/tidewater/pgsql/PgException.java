@@ -48,9 +48,13 @@ public final class PgException extends RuntimeException {
     public static PgException readOnly(String command) {
         return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
                 .withHint(
-                        command.equals("CREATE")
-                                ? "The mirror keeps no lasting tables of its own. Create a view, which is always current here, or use CREATE TEMP TABLE."
-                                : "Send changes to the source database.");
+                        switch (command) {
+                            case "CREATE" ->
+                                "The mirror keeps no lasting tables of its own. Create a view, which is always current here, or use CREATE TEMP TABLE.";
+                            case "GRANT", "REVOKE" ->
+                                "Change a role's privileges at the source, and a user's grants with `tidewater user`.";
+                            default -> "Send changes to the source database.";
+                        });
     }
 
     /** What a PostgreSQL has reported. A code that {@link SqlState} lacks counts as a raised one, and still reaches the client. */

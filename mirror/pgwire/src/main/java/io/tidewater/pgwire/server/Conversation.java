@@ -227,8 +227,9 @@ final class Conversation {
         if (statements.size() > 1) {
             throw new PgException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        Prepared prepared =
-                statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(sql, statements.getFirst(), types);
+        Prepared prepared = statements.isEmpty()
+                ? new Prepared.Empty(types, List.of())
+                : prepare(sql, statements.getFirst(), types);
         inferred.forEach((index, oid) -> {
             if (!prepared.parameterOids().get(index).equals(oid)) {
                 throw PgException.unsupported("a parameter of the type with OID " + oid);
@@ -255,7 +256,8 @@ final class Conversation {
             long bytes = bytesToParse(span);
             client.needMemory(bytes);
             // Most of that is garbage once it is parsed.
-            names.weighNextStatement(3L * Math.max(span.sql().length(), shown.length()) + BYTES_OF_A_STATEMENT, bytes / 3);
+            names.weighNextStatement(
+                    3L * Math.max(span.sql().length(), shown.length()) + BYTES_OF_A_STATEMENT, bytes / 3);
             Optional<SessionCommand> command = SessionCommand.parse(span.sql());
             if (command.orElse(null) instanceof SessionCommand.Execute execute) {
                 transaction.checkNotFailed();
@@ -274,7 +276,9 @@ final class Conversation {
     }
 
     private static String shown(String message) {
-        return message.length() <= MAX_SHOWN ? message : message.substring(0, message.offsetByCodePoints(MAX_SHOWN, -1));
+        return message.length() <= MAX_SHOWN
+                ? message
+                : message.substring(0, message.offsetByCodePoints(MAX_SHOWN, -1));
     }
 
     private void bind() {

@@ -119,7 +119,7 @@ final class ViewChange {
                 throw PgException.unsupported("the option %s of a view".formatted(option));
             }
         }
-        standpoint.describe().accept(create.query());
+        describe(create.query());
         SessionConventions.Meaning meaning = standpoint.meaning();
         var request = new Translator.Request(
                 create.query(), List.of(), meaning.conventions(), meaning.catalog(namespace, client.database()));
@@ -137,6 +137,17 @@ final class ViewChange {
                 PortableTimes.of(meaning.conventions().literals()),
                 isOn(create, INVOKER),
                 isOn(create, BARRIER));
+    }
+
+    private void describe(String query) {
+        try {
+            standpoint.describe().accept(query);
+        } catch (PgException e) {
+            throw e.state() == SqlState.FEATURE_NOT_SUPPORTED && e.hint() == null
+                    ? e.withHint(
+                            "A view of the mirror's own cannot use the companion. Create it at the source, or as a temporary view.")
+                    : e;
+        }
     }
 
     private static boolean isOn(ViewCommand.CreateView create, String option) {

@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Environment;
 import io.tidewater.query.view.OwnObjectLog;
@@ -66,6 +67,13 @@ class OwnViewsTest {
         assertThat(rows(other, "TABLE m.total")).containsExactly("6");
         rows(writer, "COMMIT; DROP VIEW m.backup CASCADE");
         assertThat(rows(other, "TABLE m.total")).containsExactly("10");
+    }
+
+    @Test
+    void aRefusalSaysWhatToDoInstead() {
+        assertThatThrownBy(() -> rows(writer, "CREATE VIEW m.v AS SELECT to_tsvector('a')"))
+                .hasMessageContaining("Create it at the source");
+        assertThatThrownBy(() -> rows(writer, "GRANT SELECT ON m.low TO ana")).hasMessageContaining("tidewater user");
     }
 
     @Test
