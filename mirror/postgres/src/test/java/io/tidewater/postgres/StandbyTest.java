@@ -1,9 +1,11 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.base.Environment;
+import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
@@ -57,6 +59,18 @@ class StandbyTest {
         rig.stopCapture();
         standby.close();
         primary.close();
+    }
+
+    @Test
+    void anAddressWithoutThePrimaryIsRefusedInPlainWords() {
+        String host = "127.0.0.1:" + standby.port();
+        rig.set("source.url", rig.url().replace("127.0.0.1:" + primary.port(), host));
+        assertThatThrownBy(() -> Readiness.check(rig.config()))
+                .hasMessageContaining("It is a standby. Give the primary's address.");
+
+        rig.set("source.url", rig.url().replace("127.0.0.1:" + primary.port(), host + "," + host));
+        assertThatThrownBy(() -> Readiness.check(rig.config()))
+                .hasMessageContaining("is a standby or read-only. The address must include the primary.");
     }
 
     @Test

@@ -137,8 +137,18 @@ public record SourceDatabase(
             }
             return link;
         } catch (SQLException e) {
-            throw new DatabaseException(e);
+            throw new DatabaseException(inPlainWords(e));
         }
+    }
+
+    private SQLException inPlainWords(SQLException failure) {
+        return String.valueOf(failure.getMessage()).endsWith("targetServerType: primary")
+                ? new SQLException(
+                        "Each host of %s that answers is a standby or read-only. The address must include the primary."
+                                .formatted(url),
+                        failure.getSQLState(),
+                        failure)
+                : failure;
     }
 
     private String loginSeconds() {
