@@ -169,6 +169,29 @@ class HeldTableTest {
         rig.assertMirrored();
     }
 
+    @Test
+    void aSmallCopyStartsOverOnlyOnceForOtherTables() {
+        reads = new CompletableFuture<>();
+        rig.sql("CREATE TABLE a AS SELECT generate_series(1, 500) n; CREATE TABLE b AS TABLE a");
+        rig.set("source.max_table_wait", "1m");
+        rig.start();
+        rig.settled();
+        CopyGate gate = rig.holdCopy("moods", 0);
+        rig.sql("ALTER TABLE moods DROP CONSTRAINT moods_pkey");
+        awaitPosition();
+        long first = rig.epoch();
+        rig.sql("DELETE FROM a");
+        awaitPosition();
+        long second = rig.epoch();
+
+        rig.sql("DELETE FROM b");
+        awaitPosition();
+
+        assertThat(rig.epoch()).isEqualTo(second).isGreaterThan(first);
+        gate.open();
+        rig.assertMirrored();
+    }
+
     /** A comparison cannot begin while a transaction writes, so only the first one can find the difference. */
     @Test
     void aComparisonGoesOnPastATableThatIsHeldMeanwhile() throws SQLException {

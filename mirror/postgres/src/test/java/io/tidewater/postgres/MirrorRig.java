@@ -298,6 +298,13 @@ final class MirrorRig implements AutoCloseable {
         return reader().at(head, Duration.ZERO).orElseThrow();
     }
 
+    long epoch() {
+        return Metalog.chain(store, Environment.SYSTEM, config.id())
+                .head()
+                .map(each -> each.epoch().value())
+                .orElseThrow();
+    }
+
     long endOfLog() {
         return Long.parseLong(
                 query("SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst());

@@ -2,10 +2,8 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
@@ -33,9 +31,9 @@ class OpenTransactionsTest extends OnEachVersion {
     @Test
     void interleavedTransactionsArriveEarlyAndAppearOnlyWithTheirCommit() throws SQLException {
         rig.sql("ALTER TABLE t REPLICA IDENTITY FULL");
-        long epoch = epoch();
+        long epoch = rig.epoch();
         interleave();
-        assertThat(epoch()).as("nothing was read again").isEqualTo(epoch);
+        assertThat(rig.epoch()).as("nothing was read again").isEqualTo(epoch);
     }
 
     /** Here the first update that leaves out a large value costs a resume. */
@@ -64,7 +62,7 @@ class OpenTransactionsTest extends OnEachVersion {
 
     @Test
     void ddlTruncationsAndSavepointsNeedNoSecondReadingAndNoCopy() throws SQLException {
-        long epoch = epoch();
+        long epoch = rig.epoch();
         List<Integer> ids = ids(rig.settled());
         rig.sql("CREATE TABLE other (id int)");
         try (var session = new Session()) {
@@ -79,7 +77,7 @@ class OpenTransactionsTest extends OnEachVersion {
         }
         assertThat(ids(rig.assertMirrored())).containsAll(ids);
         assertThat(rig.report().gauge("copied_rows_total")).hasValue(0);
-        assertThat(epoch()).isEqualTo(epoch);
+        assertThat(rig.epoch()).isEqualTo(epoch);
     }
 
     /** PostgreSQL's sender fails on the rows that follow the truncation. */
@@ -220,13 +218,6 @@ class OpenTransactionsTest extends OnEachVersion {
 
     private static List<Integer> ids(Snapshot mirror) {
         return mirror.tables().stream().map(TableSchema::id).toList();
-    }
-
-    private long epoch() {
-        return Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id())
-                .head()
-                .map(each -> each.epoch().value())
-                .orElseThrow();
     }
 
     /** With the slot confirmed past all that has been written. */
