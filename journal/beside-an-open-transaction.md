@@ -31,6 +31,19 @@ Each comes on top of the usual 1.5 s. The last row needs to know when the transa
 | Senders that share the log by time, with publications that capture switches on and off | Each still passes over all rows, which ends near 500,000 a second. A transaction could be split between them. Only reasoned. |
 | A stretch that starts ahead of its time | PostgreSQL fixes its end before it rereads. |
 
+A second measurement, on a busy Zen 4 EPYC, agreed:
+
+| work | CPU, µs a row | runs |
+|---|---|---|
+| A sender sends a row, with the reader pausing 50 ms | 3.7 at a load of 18; 4.3 to 4.9 at up to 200 | 1; 4 |
+| The same with the best of eight pauses and buffers | 3.3 | 1 |
+| A sender decodes a row of a table that is not published | 1.6 to 1.7 | 3 |
+| A sender passes over a row | 1.5 to 1.6 | 4 |
+| A stretch decodes a row, by the clock | 1.4 | 1 |
+| Advancing a slot passes over a row, by the clock | 0.21 | 1 |
+
+`perf` put 62% of a sender's time in the kernel, and no function of PostgreSQL's above 1.5%. Even endless lanes that reread as fast as an advance would take 3.8 s after 40 s, on top of the usual 1.5. Only leaving the busy table unpublished would keep the others fresh, at the price of copying it again.
+
 ## What was ours
 
 - **The stream was opened only when the lanes had stopped.** It was then silent while it passed over the old log, for 0.6 s for each second of the transaction's age. That backlog sent capture back to the lanes, and so on. Now `HandOver` opens it early, for a place twice as far ahead as the log that it must pass over.
@@ -49,7 +62,7 @@ pgbench writes 100 rows to a commit, and the transaction is open for 40 s. At th
 | A hand-over at any rate | 5.8 s | 24.4 s |
 | **With the other two changes, and no hand-over past 300,000** | 3.0 s | 11.3 s |
 
-The second row implies that a sender brought only about 200,000 rows a second there.
+The second row implies that a sender brought only about 200,000 rows a second there. Alone on 32 Zen 3 cores, d45a50b4 was 8.1 s stale at 450,000, and 1.6 s before the transaction, in one run.
 
 **Left.** If a fast load ends while the transaction stays open, the stream is opened late as before.
 

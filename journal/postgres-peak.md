@@ -71,11 +71,11 @@ A writer learns only a position at or after its commit's. So the benchmark takes
 | **6,500** (159,000 rows/s) | 7.7 ms | 3.2 s | 7.5 ms | Passed |
 | 8,000 | 842 ms | 2.2 s | 14.6 ms | Missed: commit p99, and the backlog grew |
 
-**PostgreSQL's own rate on that machine is not known.** `scripts/bench-postgres-rate alone 25000 25` printed nothing within 130 s, probably because paused writers held locks. With that mended, one run of 10 s on another, busy machine gave 5,157 commits/s, which cannot be compared.
+[Performance](../docs/reference/performance.md#following-postgresql) has the same at d45a50b4, and PostgreSQL's own rate. Only the end of those two runs' reports was kept, without the verdict. It shows 600 answers checked, `verify` run on all rows, no failed commit, and figures within the gates for commits and backlog.
 
 ## Seeded migrations and recorded faults
 
-These are all the runs, and none found a difference or a violation.
+None of these runs found a difference or a violation.
 
 | code | kind | PostgreSQL | seed | seconds | faults |
 |---|---|---|---|---|---|
@@ -87,3 +87,17 @@ These are all the runs, and none found a difference or a violation.
 | Capture of 587537a4 | Recorded clients | 18 | 50106 | 180 | Kills, crashes, cuts and 3 failovers |
 | The same | Recorded clients | 15 | 50107 | 180 | The same, with 2 failovers |
 | The same | Migrations | 15 | 50108 | 600 | 20 kills |
+
+**All later runs of migrations failed,** because tables stayed closed for over 100 s. None found a wrong row. Capture was killed about every 40 s, on 32 cores at a load that was often 200 to 280, where a restart took 20 to 45 s.
+
+| code | PostgreSQL | seed | seconds | kills | transactions | tables compared | resumes to index a table | tables late |
+|---|---|---|---|---|---|---|---|---|
+| d45a50b4 | 15 | 60901 | 1,800 | 49 | 1,864 | 13,543 | 416 | 2 |
+| d45a50b4 | 18 | 60902 | 1,800 | 39 | 1,091 | 5,244 | 231 | 21 |
+| With the change below | 15 | 60903 | 1,800 | 39 | 938 | 6,227 | 51 | 3 |
+
+Part of the wait was ours. Each first delete from a table without a key made capture resume, which started all small copies over. One copy lost to 72 resumes, and the 99th percentile to 30.
+Now, while a copy that has already lost to one is unfinished, such tables are held instead. In the first quarter of an hour of two runs, the worst lost to 8 and the 99th percentile to 6. A table that is itself being copied cannot be held, and still takes a resume.
+Recorded clients with that change held for 180 s each, with seed 60905 on 18 and 60906 on 15. Neither drew a failover. A tester (a model) tried it beside a locked copy, with kills, and found no wrong read or missing entry of a feed.
+
+In 60903, PostgreSQL 15.18 twice failed to decode a commit, with `unexpected duplicate for tablespace 0, relfilenode …`. Capture [copied all tables again](bugs/s2-undecodable-commit.md). We did not find the cause.

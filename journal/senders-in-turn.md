@@ -43,3 +43,17 @@ The backend's CPU for each insert, in a procedure that commits every 24, as the 
 | An empty PL/pgSQL function | 5.82 |
 
 Two thirds of the cost is that of any such trigger, and most of the rest keeps a promise, so nothing changed. With pgbench, transactions of 24 statements kept 0.86 of their rate without the guard on each of two machines, against an aim of 0.9. One-row updates met it.
+
+Other forms gained too little to build. One pgbench client drew among them for 10 s, at a load of 250. These are the medians of about 1,600 transactions each.
+
+| trigger | µs added to an insert | share of the rate |
+|---|---|---|
+| **As the guard** | 2.0 | 0.89 |
+| Returning `NULL` | 2.6 | 0.86 |
+| Without `SECURITY DEFINER` | 1.8 | 0.89 |
+| Also without the test of `max_slot_wal_keep_size` | 1.5 | 0.91 |
+| The test as a PL/pgSQL function in `WHEN` | 3.1 | 0.83 |
+| `WHEN (false)` | 1.6 | 0.90 |
+| An empty function | 1.2 | 0.93 |
+
+On a quiet Zen 3 machine the unchanged guard kept 0.94 of the rate without it, and 0.88 of that without a mirror, in one run. **So it meets the aim on some machines only.**
