@@ -8,6 +8,7 @@ import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.facts.FactWriter;
+import io.tidewater.postgres.history.Standbys;
 import io.tidewater.postgres.install.Announcer;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
@@ -58,9 +59,18 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     private static final int TICKS_PER_LOOK_AT_TABLES = 10;
 
-    /** What the database last said. */
+    /**
+     * What the database last said.
+     *
+     * @param standbySlotsBehind those that hold the stream back, and lacked the log of the tick before
+     */
     record Health(
-            long endOfLog, SlotState slot, Collection<String> tablesLeftOut, List<OtherMirror> others, long nanoTime) {}
+            long endOfLog,
+            SlotState slot,
+            Collection<String> tablesLeftOut,
+            List<OtherMirror> others,
+            List<String> standbySlotsBehind,
+            long nanoTime) {}
 
     private final Environment environment;
     private final SourceConnections links;
@@ -213,8 +223,10 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 losingIdentity.forEach(this::announce);
                 long endOfLog = SlotState.endOfLog(link);
                 List<OtherMirror> others = OtherMirror.all(link);
+                List<String> behind =
+                        Standbys.slotsBehind(link, health.map(Health::endOfLog).orElse(0L));
                 health = SlotState.find(link)
-                        .map(slot -> new Health(endOfLog, slot, missing, others, environment.nanoTime()));
+                        .map(slot -> new Health(endOfLog, slot, missing, others, behind, environment.nanoTime()));
                 tickOnRequest(link);
                 restartPoints.mark(endOfLog);
             }

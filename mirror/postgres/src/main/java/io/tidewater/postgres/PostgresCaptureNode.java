@@ -174,6 +174,12 @@ public final class PostgresCaptureNode implements Node {
             if (progress.streamSilence().compareTo(NOTABLE_STREAM_SILENCE) > 0) {
                 problems.add("PostgreSQL has sent no changes for %d s, though there is a commit each second."
                         .formatted(progress.streamSilence().toSeconds()));
+                progress.health().stream()
+                        .flatMap(health -> health.standbySlotsBehind().stream())
+                        .map(
+                                "PostgreSQL is waiting for the standby of the slot %s. Start that standby, or take its slot out of synchronized_standby_slots."
+                                        ::formatted)
+                        .forEach(problems::add);
             }
             progress.health().ifPresent(health -> problems.addAll(warnings(health, backlog(health))));
         });

@@ -120,6 +120,18 @@ class StandbyTest {
     }
 
     @Test
+    void statusNamesTheAbsentStandbyThatSilencesTheStream() throws IOException {
+        assumeTrue(version >= 17);
+        configure("synchronized_standby_slots", "second");
+        standby.crash();
+        rig.sql("INSERT INTO t VALUES (2)");
+        assertHeldBack("the standby of the slot second. Start that standby");
+
+        standby.start();
+        rig.assertMirrored();
+    }
+
+    @Test
     void catchingUpHonoursSynchronizedStandbySlots() throws IOException {
         assumeTrue(version >= 17);
         configure("synchronized_standby_slots", "second");

@@ -78,7 +78,8 @@ public final class Standbys implements AutoCloseable {
         }
     }
 
-    private static List<String> slotsBehind(SourceConnection primary, long place) {
+    /** The slots of {@code synchronized_standby_slots} that lack the log up to this place. */
+    public static List<String> slotsBehind(SourceConnection primary, long place) {
         return primary.query(SLOTS_BEHIND, row -> row.getString(1), place);
     }
 
