@@ -6,6 +6,8 @@ import io.tidewater.chaos.fault.Network;
 import io.tidewater.cli.cluster.BenchedCluster;
 import io.tidewater.cli.cluster.ClusterPlan;
 import io.tidewater.cli.cluster.LocalCluster;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -44,10 +46,17 @@ final class TrafficCluster {
         LocalCluster cluster = LocalCluster.prepare(dir, plan)
                 .launchedBy(node -> network.map(own -> own.launcher(node)).orElse(List.of()));
         if (!existed && !keep) {
-            Runtime.getRuntime().addShutdownHook(new Thread(new BenchedCluster(cluster)::destroy));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
         }
         System.out.printf("Starting %d nodes in %s.%n", cluster.config().nodes().size(), cluster.dir());
         cluster.up();
         return cluster;
+    }
+
+    /** After Ctrl-C the traffic still runs, and would report each node that goes as a failure. */
+    private static void remove(LocalCluster cluster) {
+        System.out.flush();
+        System.setOut(new PrintStream(OutputStream.nullOutputStream()));
+        new BenchedCluster(cluster).destroy();
     }
 }
