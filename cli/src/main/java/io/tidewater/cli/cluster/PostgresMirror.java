@@ -146,6 +146,7 @@ public final class PostgresMirror {
     /** Returns the names of those that ran. */
     private static List<String> stopCapture(LocalCluster cluster) {
         List<String> running = runningCapture(cluster);
+        cluster.requireMayStop(running);
         running.forEach(cluster::stop);
         return running;
     }
