@@ -1,7 +1,35 @@
 # An independent check of the promises
 
 Before each release the claims are listed afresh from the promises and the user documents, independently of the code, and held against [the checker](chaos.md):
-would a recorded history show a breach? This page has the check of 0.3.0 first, then [the last one of 0.2.0](#the-claims), [an earlier one](#the-earlier-check-of-020), and then [0.1.0](#the-check-of-010).
+would a recorded history show a breach? This page begins with the trial of 0.5.0's guides. It then has [the check of 0.3.0](#the-check-of-030), then [the last one of 0.2.0](#the-claims), [an earlier one](#the-earlier-check-of-020), and then [0.1.0](#the-check-of-010).
+
+## Following the guides of 0.5.0
+
+Each guide was followed once, with the tarball of `d45a50b4`, and for the upgrades that of `1ecfee45`. The host was a new Debian 12 container under `systemd-nspawn`, with systemd 252 and the unit as shipped.
+The guide's host names were addresses of that one container, so TLS was on. The store was MinIO, and heaps were set small. The machine's 32 cores had a load of 75 to 250 from other work, so no time here is a measurement.
+
+| guide | what was done | result |
+|---|---|---|
+| Deploying | Six units, an excluded column, HAProxy and the companion. A query node was killed, an apply node wiped, the bound raised with the store away, and a mirror removed. | `systemd-analyze verify` and `verify` passed, and systemd restarted the killed node. |
+| Migrations | `USING`, a wider type, a rename, a new key, `VACUUM FULL` and a withheld column, beside 50 commits a second. | Each cost what the guide says. |
+| Upgrading PostgreSQL | A restart, and `pg_upgrade` from 15 to 18. | `verify` passed, and the excluded and withheld columns stayed out. |
+| Failing over | To a standby with the slot. Then back without it, by way of two primaries. | Only the second needed a copy, and `verify` passed after each. Of 1,595 reads through HAProxy since the major upgrade, none failed, went back or showed part of a transaction. |
+| Upgrading from 0.4.0, PostgreSQL | Six nodes in turn, under 0.4.0's `chaos --config --rate 40 --dashboards`. | All 16 checks and `verify` passed: 11,807 commits and 42,393 reads. |
+| The same, built-in source and store | Ten nodes in turn. | The same: 13,102 commits and 30,038 reads. |
+| README | `demo` and the status page in Chromium, from a fresh clone of `004a2e24`. | Both worked. |
+
+| finding | outcome |
+|---|---|
+| With a standby of `synchronized_standby_slots` away, `status` said for eight minutes only that no changes came. | It names the slot, and what to do. |
+| `status` advises `down` and `up`, which would take the nodes away from systemd. | Commands leave the unit's cluster to `systemctl`. They read the unit's file, since a mark in a node's folder would be lost with the folder. |
+| An interrupted demo printed a screen of connection errors. | It ends quietly. |
+| With the failover guide's URL, `psql "$TIDEWATER_SOURCE_URL"` reached the standby. | The URL has `target_session_attrs`. |
+| With an exclusion, `postgres install` refuses after a major upgrade until `source.revision` is raised. | The guide has that step. |
+| The guides said that the mirror answers throughout a new copy, though reads under the source's privileges stop after a minute. The reference said that sums of floats are never maintained. | Corrected. |
+| `scripts/test quick`, pinned to 8 of the busy cores, failed in `TransportTest`: a wiped member had not caught up through a snapshot of 256 MB after 60 s. The five modules that depend on it were then skipped, and all others passed. | Open. The load is the likely cause, but that was not shown. |
+| `ArchiveIT` failed in one of three runs, because the source changed its leader while the demo loaded its tables. | Open, and among the known issues. |
+
+Not tried: separate machines, AWS, and adding or removing a node.
 
 ## The check of 0.3.0
 
