@@ -1,8 +1,8 @@
 # What Tidewater promises
 
-This is the list that [the checks](promise-checks.md) go by. It was made at `f873adc3` (0.3.0), and extended for the manuals of `6fef4705`, `00b923ca` and `0a5c390c`.
+This is the list that [the checks](promise-checks.md) go by. It was made at `f873adc3` (0.3.0), and extended for the manuals of `6fef4705`, `00b923ca`, `0a5c390c` and `d45a50b4` (0.5.0).
 
-B rows are the basic requirements, and D rows come from the documents (`docs/NAME.md`). **Where a document narrows a requirement (N rows), the requirement wins.** A breach is a bug even if a page mentions it. A "read" is one statement, cursor or REPEATABLE READ block.
+B rows are the basic requirements, and D rows come from [the manual](../docs/README.md). Each names its page as it was called when the row was made. **Where a document narrows a requirement (N rows), the requirement wins.** A breach is a bug even if a page mentions it. A "read" is one statement, cursor or REPEATABLE READ block.
 
 ## Basic requirements
 
@@ -25,15 +25,15 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 
 | id | narrows | how | where |
 |---|---|---|---|
-| N1 | B6 | Only within one database (`live` or `applied`). `read_when_cut_off` gives up order with other sessions; `forget-query-nodes` can let a cut-off node answer behind. A node that has reached no member since its start can be ahead of later reads (D67). | guarantees, operating |
-| N2 | B5 | Reads may be refused (`57P03`) and not just lag: no member in reach, store away, or no apply node for long. | guarantees, operating |
+| N1 | B6 | Only within one database (`live` or `applied`). `as_of` reads go back on request. `read_when_cut_off` gives up order with other sessions; `forget-query-nodes` can let a cut-off node answer behind. A node that has reached no member since its start can be ahead of later reads (D67). | guarantees, operating |
+| N2 | B5 | Reads may be refused (`57P03`) and not just lag: no member in reach, store away, no apply node for long, or a slow node that sheds its clients. Also `53000` (D108) and `55000` (D121). | guarantees, operating |
 | N3 | B1 | Two lost disks of a group may lose commits. A restarted voter needs both others up. | guarantees |
 | N4 | B1, B2, B3 | PostgreSQL: only commits that it keeps; a new copy removes lost commits, and the feed lacks what never reached the mirror; a table, partition or column under copy, a held table, or one with a huge row, gives `55000`; some tables are left out; the audit repairs wrong rows after they were served. | postgresql |
 | N5 | B4 | PostgreSQL: only while decoding keeps up; large transactions and absent standbys delay all tables. A held table is closed, and its feed's entries come at later positions. | postgresql |
 | N6 | B7 | The bound can be passed by a row or 1 MB a connection. `source.guard=off` lifts it; other tables, running statements and subscriptions add log. | guarantees, postgresql |
 | N7 | B8 | An open transaction is rolled back at 95% of the bound. A row is at most 1/15 of the heaps. | source |
 | N8 | B10 | A read longer than `tables.retention` gets `72000`. | querying |
-| N9 | B11 | At 2 TB the built-in source's commit p99 is 240 to 310 ms, against a limit of 100. Never run on Amazon S3. | README, performance |
+| N9 | B11 | At 2 TB the built-in source's commit p99 was 240 to 310 ms, against a limit of 100. The portal has not passed every gate at a tenth of that size. Never run on Amazon S3. | README, performance |
 
 ## Core (guarantees, unless named)
 
@@ -53,7 +53,7 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D12 | A full or slow leader hands over. A full disk loses nothing and is named (operating). | Stall; loss. |
 | D13 | `pause apply` holds `applied` still, across restarts, until `resume` (help). | `applied` moves, or stays. |
 | D14 | A missing or damaged file or cache block never reads as empty or wrong (architecture). | Wrong rows with no error. |
-| D15 | Condemned objects and orphans are deleted after `tables.retention`, not before (format). | Early `72000`; garbage stays. |
+| D15 | Condemned objects and orphans are deleted after `tables.retention`, not before (format). | Early `72000`, other than D100's; garbage stays. |
 | D16 | `verify` exits 1 exactly on a difference (operating). | False pass or alarm. |
 
 ## Reading (querying, unless named)
@@ -175,7 +175,7 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D89 | Signing ends within a second of a revoke. What was signed stays good for 15 minutes. | It lasts longer. | iceberg |
 | D90 | A follower of the built-in source may capture. The leader takes that back after 1 s of silence or 5 s of lag. | As B1 to B4, or B7. | source |
 | D91 | Rows that share a key's first column are stored together, and no reader can tell. Older tables keep their layout. | As D29. | source |
-| D92 | On separate machines one failed node costs 250 ms for other nodes' clients, 2 s for a query node's own, and 2 s without writes. These are targets, and the manual marks the misses. | An unmarked miss. | guarantees |
+| D92 | On separate machines one failed node costs 250 ms for other nodes' clients, 2 s for a query node's own, and 2 s without writes. These are targets, which the manual no longer states. | An unmarked miss. | [the journal](one-failed-node.md) |
 
 ## Added after 0.4.0
 
@@ -188,7 +188,7 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D97 | Roles and memberships follow in a second or two, while capture publishes. A membership is checked for each statement. | A former member reads on. | security |
 | D98 | No error and no `EXPLAIN` tells of a hidden row. Feeds, Iceberg and counts are only for those who may read all rows. | Any of them does. | row-security, security |
 | D99 | A SQL function gives the source's answer, by its text at the read's position, or `0A000`. It needs `EXECUTE`, and takes no user past its grants. | Another answer; an old body. | functions |
-| D100 | A feed outlasts a new copy and a change of type. A read with a lower bound gets every entry from there on, or `72000`. | A reader that silently differs from the table; a null for a value. | querying |
+| D100 | A feed outlasts a new copy and a change of type. A read with a lower bound gets every entry from there on, or `72000`. With the built-in source it gets that error if a table gave the name away after the bound. | A reader that silently differs from the table; a null for a value. | querying |
 | D101 | After PostgreSQL and capture both restart, positions skip all that a lost history could have used. Nothing is copied, readers of feeds go on, and `min_position` still takes an LSN. | A position twice; a write that is not waited for. | postgresql |
 | D102 | One slow or odd table stalls no other. A held table gives `55000`, and then has exactly the source's rows, with each change in its feed. | A part of its changes; a stall of all. | postgresql, capture |
 | D103 | Once anything is excluded, new tables and columns stay out until they are allowed. Only ordinary tables are mirrored. | A copy of an excluded value; a table that reads as empty. | postgresql |
@@ -198,3 +198,19 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 | D107 | A dropped or excluded column leaves the runs within `tables.purge_within`. | Its value is in an object. | operating |
 | D108 | An overloaded node refuses with `53000`, the costliest queries of the busiest tenants first. A burst or a slow store causes no refusal. | A wrong answer; a refusal on an idle node. | query-limits |
 | D109 | A value that an update leaves out is read from the source only if the log proves that it has not changed since. | A later value at an earlier position. | postgresql |
+| D110 | A tenant's owner never changes an answer: it reads at the query's position, with its settings, and by the rules that the asking node knows. If no owner answers, that node does. | As B2; another tenant's row; an error since an owner is away. | tenant-owners |
+| D111 | A node that joins, stops or fails moves only its own share of the tenants. | All tenants go cold. | tenant-owners |
+| D112 | Beside dashboards, lasting large work sets the last `query.analysis_nodes` aside. They hand their tenants over, take any connection, and take tenants back when idle or when two others are missing. A silent one delays a query by 5 s at most. | As B2; a lasting wait; tenants with no owner. | tenant-owners |
+| D113 | A spread query has the answer of one node. Another node runs a part whose node dies or is slow. All parts stop with the statement. | A part missing or doubled; mixed positions. | spreading |
+| D114 | Apply nodes share index builds, and another takes up a stopped one's work after 12 s. | Missing rows; a build that never ends. | indexes |
+| D115 | With five query nodes, any two can be silent and no other waits. If three members die together, reads get `57P03`. | As B6; a stall. | guarantees |
+| D116 | Only a slow query node sheds its clients, and only one at a time. A node that is told to stop gives transactions 5 s. | Connections lost with no fault. | cluster |
+| D117 | `as_of` shows exactly that position within `tables.retention`, on any node, by the newest privileges, or gives a listed error. | As B2; an old row undoes a revocation. | querying |
+| D118 | A materialized view has the rows of its last refresh at the read's position, or gives `55000`. Other tables stay fresh during its copy. | The old rows after a refresh; a part of the new ones. | materialized-views |
+| D119 | It is always restricted, and stays out once anything is excluded, unless it is allowed by name. | It shows what a policy or an exclusion hides. | materialized-views |
+| D120 | A policy's PL/pgSQL helper gives PostgreSQL's rows and errors, `RAISE` and `EXCEPTION` included, or `0A000` for a listed reason. | A skipped guard; another tenant's row. | row-security |
+| D121 | Once a node has not heard from capture for `query.source_access_timeout`, reads that go by a role get `55000`, and Iceberg 503. The owner, ordinary grants and `--unrestricted` are served. Reads resume by themselves. | A revoked role reads on; the owner is refused; a lasting `55000`. | security |
+| D122 | `NOLOGIN`, `VALID UNTIL` and a lost `CONNECT` lock an `--as-source` user out, on open connections too. | It reads on. | security |
+| D123 | The companion gives the source's answer at one position, by the user's policies, or `0A000`. It reaches no file or network. Temporary tables end with their session. | As D21 or D94; another session's table. | companion |
+| D124 | The mirror's own views change by whole transactions, on all nodes, and never reach the source. The source's policies apply to their readers, unless granted `--unrestricted`. | Half of a change; a leak. | own-views |
+| D125 | A user sees only its own sessions and statements, on all nodes. | Another user's text. | activity |
