@@ -70,8 +70,7 @@ final class PeerService {
             case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);
             case QUERY -> query(leadership(), request);
             case RECALL -> recall.byMajority(request);
-            case RECALL_ALONE ->
-                CompletableFuture.completedFuture(recall.local().recall(request));
+            case RECALL_ALONE -> CompletableFuture.completedFuture(recall.alone(request));
         };
     }
 

@@ -37,6 +37,7 @@ final class ListMachine implements StateMachine {
     volatile Runnable beforeApply = () -> {};
     volatile Runnable beforeRestore = () -> {};
     volatile Runnable beforeQuery = () -> {};
+    volatile Runnable beforeRecall = () -> {};
 
     synchronized List<String> words() {
         return List.copyOf(words);
@@ -90,6 +91,7 @@ final class ListMachine implements StateMachine {
 
     @Override
     public Optional<byte[]> recall(byte[] request, List<Entry> unapplied) {
+        beforeRecall.run();
         return unapplied.isEmpty() ? Optional.of(count()) : Optional.empty();
     }
 

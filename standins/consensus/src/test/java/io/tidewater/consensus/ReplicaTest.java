@@ -188,6 +188,33 @@ class ReplicaTest {
         }
     }
 
+    @Test
+    void aMemberRecallsForOneCallerAtATime() throws IOException {
+        var mayEnd = new CompletableFuture<Void>();
+        try (var group = new TestGroup(directory, 1, RARELY);
+                var channels = new PeerChannels(group.group, ClusterTls.forClient(group.group.cluster()))) {
+            group.startAll();
+            group.write(1);
+            until("it is recalled", () -> recall(channels, group, 0).isPresent());
+            var begun = new CompletableFuture<Void>();
+            group.machines[0].beforeRecall = () -> {
+                if (begun.complete(null)) {
+                    mayEnd.join();
+                }
+            };
+            var first = CompletableFuture.supplyAsync(() -> recall(channels, group, 0), Environment.SYSTEM.io());
+            try {
+                until("the first has begun", begun::isDone);
+
+                assertThat(recall(channels, group, 0)).isEmpty();
+            } finally {
+                mayEnd.complete(null);
+            }
+            assertThat(first.join()).contains("1");
+            assertThat(recall(channels, group, 0)).contains("1");
+        }
+    }
+
     private static Optional<String> recall(PeerChannels channels, TestGroup group, int member) {
         return PeerChannels.await(channels.call(
                         group.group.members().get(member), PeerRpc.RECALL, new byte[0], Duration.ofSeconds(60)))
