@@ -12,7 +12,7 @@ import io.tidewater.base.UserError;
  */
 public record PortalOptions(int queries, double analyses, long seed, long riseMillis) {
     /** With fewer, a table that the templates read is missing. */
-    public static final int FEWEST_TABLES = 23;
+    public static final int FEWEST_TABLES = 32;
 
     private static final int TRAINING_QUERIES = 200;
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The full-size run's commands, on a small history. Only answers are judged here, never times. */
 class HistoryIT {
-    private static final String RUN = "bench --rate 200 --analysts 10 --tables 23 --warm-up 1s --duration 2s";
+    private static final String RUN = "bench --rate 200 --analysts 10 --tables 32 --warm-up 1s --duration 2s";
 
     @Test
     void aHistoryIsWrittenInPartsRunAndRunAgain(@TempDir Path dir) throws IOException {
