@@ -1,6 +1,6 @@
 # Checks of the promises
 
-[The promises](promises.md) were checked by a model that wrote none of the product's code: by recorded runs under faults, and by a review of `6fef4705`, the work that followed 0.3.0. [The newest check](#the-check-of-many-query-and-apply-nodes-from-a7ad9397) comes last.
+[The promises](promises.md) were checked by a model that wrote none of the product's code: by recorded runs under faults, and by a review of `6fef4705`, the work that followed 0.3.0. [The newest check](#the-check-before-050-from-d45a50b4) comes last.
 This page has every run, the failed ones too. [The checks of earlier releases](final-check.md) are apart.
 
 ## How
@@ -556,3 +556,44 @@ Each was tried apart from its own tests, on a cluster of small heaps with Postgr
 - **`WorkerTest`'s repeated pause** is as strict as the single one: with the wait for a worker's start taken out, it fails.
 - **The bounds on scans were only read.** No holder of the link waits for one that queues there, a reader's wait checks its cancellation, and a rest lasts 200 ms at most. While sweeps fill the link, other reads ahead go one at a time, and those of a cancelled query still run.
 - **Not tried:** a flooding tenant, a closed loop beside refusals, and the past of a view that was excluded later.
+
+## The check before 0.5.0, from `d45a50b4`
+
+A tester (a model) that wrote none of the code made these runs, two or three at a time on 32 shared cores. No commit was lost or doubled, no answer was wrong, no position went back, and no tenant saw another's row.
+The earlier changes to the recorders had not been kept, so these were made again:
+
+- **`built-in`** accepts an early `72000` only for a feed whose name a table gave away after the read's bound, and fails any such read that is answered.
+- **`postgres`** takes the skip off a position before it compares a read with the log.
+- **`tenants`** has PostgreSQL as its source, 200 tenants, and six query nodes that divide tenants and spread queries. Its policies use a setting, a parent and two PL/pgSQL helpers, and a policy and a grant change every 8 to 25 s. The owner reads a materialized view, the past and analyses.
+  A second PostgreSQL replays the commits, and answers each read at its position under each rule that can have been in force. Every run ends with capture away for 26 s, under a `query.source_access_timeout` of 15 s.
+  A run fails unless owners answered, queries were spread, runs were written, slices were loaded, a node was set aside for analyses, and six planted faults are found.
+
+| commit | checker | seed | faults | commits | answers | load | result |
+|---|---|---|---|---|---|---|---|
+| `d45a50b4` | `built-in`, four query nodes that divide tenants | 9061701 | 14: kills, pauses, cuts, a wipe, an old disk, a twin, a clock jump | 73,074 | 79,225 | 31 to 199 | Held. 47 reads of feeds rightly got `72000`, and none of 4,000 answered ones should have. |
+| `d45a50b4` | `tenants` on 18 | 9064100 | 13: kills, pauses, cuts, a crash of PostgreSQL and capture | 10,084 | 32,613 | 75 to 243 | The checker first crashed, since it replayed under the tenants' role. The same record then held. Owners gave 23,688 answers, and 3,528 queries were spread. |
+| `d45a50b4` | `shortcuts` on 15 | 9064101 | Kills of capture and apply | | 2,478 | 37 to 247 | Held, but only 11 answers were maintained, since its tables are now too small for shapes. |
+| `d45a50b4` | `postgres` on 18 | 9064102 | 7: wipes, pauses, a kill, a cut | 5,756 | 1,222, and 28 feeds | 156 to 281 | Held. |
+| `d45a50b4` | `chaos` | 9065103 | 5: a power loss, a kill, pauses, a forgetful majority | 11,939 | 12,782 | 156 to 281 | **Failed `fresh`.** The other checks passed. |
+| `d45a50b4` | `shortcuts` on 18, `query.java_rows = 0` | 9065204 | Kills of capture and apply | | 2,591 | 106 to 281 | Held, with 894 maintained answers. |
+| `d45a50b4` | `bench failure`, 10 and 23 tables | 9065205, 9065906 | | | | 76 to 279 | Void. It asked for 23 tables, and with those its queries got `42P01`. The portal needs 32, and now says so. |
+| `d45a50b4` | `chaos`, store nodes only | 9065907 | 5 kills and power losses | 13,993 | 6,948 | 76 to 268 | **Failed `fresh`.** The other checks passed. |
+| `d45a50b4` | `bench failure --isolate --queries 150`, 1M rows | 9070208 | 16: each role killed, paused, cut off and wiped | 200 a second | 894 checked | 122 to 281 | Passed every gate. Three tenants' queries timed out while a query node was cut off. |
+| `d45a50b4` | `tenants` on 15 | 9070909 | 12: old disks, cuts, two query nodes killed at once, a store outage | 10,473 | 28,794 | 185 to 300 | Held. Owners gave 21,647 answers, and 2,237 queries were spread. |
+| `0134d4e5` with the fix to recalls | `chaos`, store nodes only | 9071110 | 6 kills and power losses | 12,847 | 6,904 | 245 to 299 | Held. |
+| The same | `built-in`, `source.max_pending_rows = 60000` | 9071711 | 11: pauses, cuts, a kill of all sources | 25,699 | 30,485 | 183 to 276 | Held. 4,464 writes got `53000`. All 17 planted faults were found, four of them against the rule for `72000`. |
+| The same | `postgres` on 18, two capture nodes | 9071712 | 6, all on capture | 6,091 | 4,398, and 39 feeds | 161 to 276 | Held. |
+| The same | `postgres` on 18 | 9072414 | 16: 5 crashes of PostgreSQL, 5 lost slots, 6 failovers | 6,034 | 5,001, and 40 feeds | 218 to 315 | Held. With failovers, reads are compared with the ledger but not with the log. |
+
+- **Both failures of `fresh` followed a restart of all store nodes,** and `status` was unhealthy. In the first, starting Java took 15 to 22 s, the store served after 32 s, and its requests timed out for 30 s more. In the second it served steadily about 30 s after the last node was started. That is the known issue of overloaded machines, and is not mended.
+- **A restarted store voter took 87 and 30 s to catch up, mended.** A dump of the second showed 104 threads reading its unapplied entries for lookups without a leader. Each takes Ratis's fair lock once an entry, and the threads that append and apply queued behind them all.
+  A member now recalls for one caller at a time. The slowest of the next six catch-ups took 10 s, which is too few to prove the gain. The first has no dump, so its cause is inferred.
+- **With capture away,** no tenant's read that began over 18 s later was answered. 1,754 got `55000`, and the owner was served.
+- **Twelve reads got `42501` since a policy changed while they ran,** which is a known issue.
+
+| how far | promises |
+|---|---|
+| Held | B1 to B3, B5, B6, D1 to D5, D13, D17 to D20, D23, D24, D34, D35, D96, D104, D110, D118 |
+| **Broken** | B4, after a restart of the whole store on an overloaded machine |
+| In part | B7, D31: pending rows. B8: 120,000 rows. B10: answers. D6 to D9, D115: recovery, not times. D15, D100: which reads get `72000`. D39: no restore. D93 to D95, D120: the recorder's policies. D101: one skip. D112, D113: answers, not waits. D117: the owner's reads. D119: the restriction. D121: not Iceberg or ordinary grants. |
+| Not checked | B9, B11, B12, D111, D114, D122 to D125, upgrades, and the other D rows |
