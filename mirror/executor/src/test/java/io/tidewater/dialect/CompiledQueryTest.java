@@ -1,5 +1,13 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.collation.SourceCollation;
+import io.tidewater.dialect.collation.Collations;
+import io.tidewater.dialect.collation.Repertoire;
+import io.tidewater.dialect.collation.Aspect;
+import io.tidewater.dialect.collation.Examination;
+import io.tidewater.dialect.collation.Recipe;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +94,42 @@ class CompiledQueryTest {
         }
     }
 
+    /** The texts take 12 MB, and their keys would take five times that. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a10000 | SELECT left(w, 6) FROM words ORDER BY w LIMIT 1
+            a10002 | SELECT left(w, 6) FROM words ORDER BY w LIMIT 1 OFFSET 1
+            B39997 | SELECT left(w, 6) FROM words ORDER BY nullif(k, 1) NULLS FIRST, w DESC LIMIT 1
+            B39999 | SELECT left(max(w), 6) FROM words
+            15000  | SELECT count(*)::text FROM words WHERE w < concat('b', k)
+            """)
+    void collatedTextsGetNoKeysThatCannotMatter(String expected, String query) {
+        String words = ", words AS (SELECT k, rpad(CASE n % 2 WHEN 1 THEN 'a' ELSE 'B' END || n + 9999, 400, 'x') w FROM t) ";
+
+        try (var _ = new SmallBudget(56 << 20)) {
+            assertThat(Work.run(() -> {}, () -> value(TABLE + words + query, english(), () -> {}))).isEqualTo(expected);
+        }
+    }
+
+    private static Catalog english() {
+        var recipe = new Recipe(Recipe.Provider.LIBC, "en_US.UTF-8", "en_US.UTF-8", "", true);
+        Examination own = Examination.of(recipe, "", Aspect.ORDER, Repertoire.BRIEF).orElseThrow();
+        List<String> ranks = own.probes().stream().map(probe -> "" + own.probes().indexOf(probe)).toList();
+        var collations = new Collations(List.of(new SourceCollation(
+                Collations.DEFAULT, "pg_catalog", "default", recipe, "", Map.of(Aspect.ORDER, own.judge(ranks)))));
+        return new Catalog() {
+            @Override
+            public Optional<Relation> relation(@Nullable String schema, String name) {
+                return Optional.empty();
+            }
+
+            @Override
+            public Collations collations() {
+                return collations;
+            }
+        };
+    }
+
     @Test
     void aSubquerysColumnIsComputedOnlyForTheRowsThatAreKept() {
         assertThat(value(TABLE + "SELECT max(q) FROM (SELECT 6 / k AS q, k FROM t) s WHERE k > 0 AND q > 0", () -> {}))
@@ -139,7 +183,11 @@ class CompiledQueryTest {
     }
 
     private static Object value(String sql, Runnable betweenSteps) {
-        Translation translation = Translator.translate(sql, List.of(), ZoneOffset.UTC, (_, _) -> Optional.empty());
+        return value(sql, (_, _) -> Optional.empty(), betweenSteps);
+    }
+
+    private static Object value(String sql, Catalog catalog, Runnable betweenSteps) {
+        Translation translation = Translator.translate(sql, List.of(), ZoneOffset.UTC, catalog);
         return CompiledQuery.of(translation)
                 .run(
                         translation.bind(new FixedExecution(List.of())).evaluator(),

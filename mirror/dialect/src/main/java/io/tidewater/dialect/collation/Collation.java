@@ -4,8 +4,12 @@ import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Json;
+import io.tidewater.base.Work;
+import io.tidewater.dialect.value.Texts;
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.pgsql.PgException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +43,9 @@ public final class Collation {
     public static final Collation BUILT_IN = of(new SourceCollation(
             0, "pg_catalog", "default", new Recipe(Recipe.Provider.LIBC, "C", "C.UTF-8", "", true), "", Map.of()));
 
+    /** About how many times as long as its text a key can be. */
+    private static final long KEY_GROWTH = 12;
+
     private static final String PRINTABLE_ASCII =
             IntStream.rangeClosed(' ', '~').mapToObj(Character::toString).collect(Collectors.joining());
     private static final String ASCII_LETTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
@@ -48,6 +55,7 @@ public final class Collation {
     private final Letters letters;
     private final Supplier<Optional<Order>> order;
     private final Supplier<Predicate<String>> strayMarks;
+    private final Supplier<Boolean> ordersAscii;
     private final Map<Aspect, Optional<Repertoire>> confirmed = new ConcurrentHashMap<>();
 
     private Collation(SourceCollation source, String fingerprint) {
@@ -56,6 +64,9 @@ public final class Collation {
         this.letters = new Letters(source.recipe());
         this.order = Suppliers.memoize(() -> source.recipe().order(source.version()));
         this.strayMarks = Suppliers.memoize(() -> StrayMarks.under(source.recipe()));
+        this.ordersAscii = Suppliers.memoize(() -> strayMarks.get().equals(StrayMarks.NONE)
+                && (needsNoEvidence(Aspect.ORDER)
+                        || Repertoire.ASCII.stream().allMatch(trusted(Aspect.ORDER)::contains)));
     }
 
     static Collation of(SourceCollation source) {
@@ -110,23 +121,42 @@ public final class Collation {
 
     /** Text whose code points compare as the text does under this collation. */
     public String key(String text) {
-        requireOrderable(text);
-        return order.get().orElseThrow().key(text, isDeterministic());
+        return Work.briefly(() -> Objects.requireNonNull(Utf8Spans.written(text, keys())));
     }
 
-    /** As their {@link #key}s compare. */
-    public int compare(String left, String right) {
-        requireOrderable(left);
-        requireOrderable(right);
-        return compareOrderable(left, right);
+    /** Writes each text's {@link #key}, for one thread. */
+    public Utf8Spans.Writer keys() {
+        Optional<Utf8Spans.Writer> keys = order.get().map(Order::keys);
+        long growth = equals(BUILT_IN) ? 0 : KEY_GROWTH;
+        boolean breaksTies = isDeterministic() && !order.get().equals(Optional.of(Order.BYTES));
+        return (text, from, to, out) -> {
+            Texts.checkLength(growth * Utf8Spans.length(text, from, to));
+            requireOrderable(text, from, to);
+            var _ = keys.orElseThrow().write(text, from, to, out);
+            out.append(text, from, breaksTies ? to : from);
+            return true;
+        };
     }
 
-    int compareOrderable(String left, String right) {
-        int found = order.get().orElseThrow().compare(left, right);
-        return Integer.signum(found == 0 && isDeterministic() ? Order.BYTES.compare(left, right) : found);
+    /** As the {@link #key}s of two texts in UTF-8 compare: -1, 0 or 1. */
+    public int compare(byte[] left, int leftFrom, int leftTo, byte[] right, int rightFrom, int rightTo) {
+        requireOrderable(left, leftFrom, leftTo);
+        int ofBytes = Arrays.compareUnsigned(left, leftFrom, leftTo, right, rightFrom, rightTo);
+        if (ofBytes == 0) {
+            return 0;
+        }
+        requireOrderable(right, rightFrom, rightTo);
+        int found = order.get().orElseThrow().compare(left, leftFrom, leftTo, right, rightFrom, rightTo);
+        return Integer.signum(found == 0 && isDeterministic() ? ofBytes : found);
     }
 
-    void requireOrderable(String text) {
+    private void requireOrderable(byte[] text, int from, int to) {
+        if (!ordersAscii.get() || !Utf8Spans.isAscii(text, from, to)) {
+            requireOrderable(new String(text, from, to - from, StandardCharsets.UTF_8));
+        }
+    }
+
+    private void requireOrderable(String text) {
         require(Aspect.ORDER, text);
         if (strayMarks.get().test(text)) {
             throw refusal("ordering text with an accent that stands apart from any letter")

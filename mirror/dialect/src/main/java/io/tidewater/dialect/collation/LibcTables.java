@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -89,37 +90,48 @@ final class LibcTables {
     }
 
     boolean hasWeight(int element, int level) {
-        return unsigned(weights, weight(element, level)) > 0;
+        return unsigned(weights, place(element, level)) > 0;
     }
 
-    /** Appends the element's weight, which may be empty, with {@code shift} added to each byte. */
-    void appendWeight(int element, int level, int shift, StringBuilder key) {
-        long at = weight(element, level);
-        for (long end = at + unsigned(weights, at); at < end; ) {
-            key.append((char) (unsigned(weights, ++at) + shift));
-        }
-    }
-
-    /** Divides UTF-8 into elements, and returns how many there are. */
-    int split(byte[] text, int[] elements) {
+    /** The numbers that make up the element's weight. The tables spell each as UTF-8 would a character. */
+    int[] weight(int element, int level) {
+        long at = place(element, level);
+        int[] numbers = new int[unsigned(weights, at)];
         int count = 0;
-        for (int at = 0; at < text.length; count++) {
-            at = read(text, at, elements, count);
+        for (long end = at + numbers.length; at < end; count++) {
+            int first = unsigned(weights, ++at);
+            int length = Integer.numberOfLeadingZeros(~(first << 24));
+            numbers[count] = first & (0x7f >> length);
+            for (int i = 1; i < length; i++) {
+                numbers[count] = numbers[count] << 6 | (unsigned(weights, ++at) & 0x3f);
+            }
         }
-        return count;
+        return Arrays.copyOf(numbers, count);
+    }
+
+    /** Whether this character of ASCII can form one element with another such that follows it, as in Czech's "ch". */
+    boolean joinsAscii(int character) {
+        for (long entry = -byFirstByte.getAtIndex(JAVA_INT, character); entry > 0; entry = entryAfter(entry)) {
+            if (unsigned(sequences, entry + Integer.BYTES) == 0) {
+                return false;
+            } else if (unsigned(sequences, entry + Integer.BYTES + 1) <= Byte.MAX_VALUE) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Stores the element that starts at a place, and returns where it ends. */
-    int read(byte[] text, int at, int[] elements, int index) {
+    int read(byte[] text, int at, int end, int[] elements, int index) {
         int found = byFirstByte.getAtIndex(JAVA_INT, Byte.toUnsignedInt(text[at]));
         elements[index] = found;
-        return at + 1 + (found >= 0 ? 0 : findSequence(-found, text, at + 1, elements, index));
+        return at + 1 + (found >= 0 ? 0 : findSequence(-found, text, at + 1, end, elements, index));
     }
 
     /** Compares the first level's weights of two elements, as far as both go. */
     int compareFirstWeights(int left, int right) {
-        long a = weight(left, 0);
-        long b = weight(right, 0);
+        long a = place(left, 0);
+        long b = place(right, 0);
         int length = Math.min(unsigned(weights, a), unsigned(weights, b));
         int found = 0;
         for (int i = 1; i <= length && found == 0; i++) {
@@ -129,7 +141,7 @@ final class LibcTables {
     }
 
     int firstWeightLength(int element) {
-        return unsigned(weights, weight(element, 0));
+        return unsigned(weights, place(element, 0));
     }
 
     /**
@@ -138,21 +150,26 @@ final class LibcTables {
      *
      * @return how many more bytes the element takes
      */
-    private int findSequence(long entry, byte[] text, int at, int[] elements, int index) {
+    private int findSequence(long entry, byte[] text, int at, int end, int[] elements, int index) {
         while (true) {
             int value = sequences.get(JAVA_INT, entry);
             int length = unsigned(sequences, entry + Integer.BYTES);
             long least = entry + Integer.BYTES + 1;
             long greatest = value >= 0 ? least : least + length;
-            if (at + length <= text.length) {
+            if (at + length <= end) {
                 long beyond = distance(least, text, at, length);
                 if (beyond == 0 || (value < 0 && beyond > 0 && distance(greatest, text, at, length) <= 0)) {
                     elements[index] = value >= 0 ? value : byRange.getAtIndex(JAVA_INT, beyond - value);
                     return length;
                 }
             }
-            entry = (greatest + length + Integer.BYTES - 1) & -Integer.BYTES;
+            entry = entryAfter(entry);
         }
+    }
+
+    private long entryAfter(long entry) {
+        int bytes = unsigned(sequences, entry + Integer.BYTES) * (sequences.get(JAVA_INT, entry) >= 0 ? 1 : 2);
+        return (entry + 2 * Integer.BYTES + bytes) & -Integer.BYTES;
     }
 
     /** How far the text's bytes lie after an entry's, as numbers. Of a far distance only the sign is right. */
@@ -165,7 +182,7 @@ final class LibcTables {
     }
 
     /** The place of the weight's length, which its bytes follow. */
-    private long weight(int element, int level) {
+    private long place(int element, int level) {
         long at = element & ((1 << SECTION_SHIFT) - 1);
         for (int i = 0; i < level; i++) {
             at += 1 + unsigned(weights, at);

@@ -1,5 +1,8 @@
 package io.tidewater.dialect.collation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.dialect.value.ValueOrder;
 
 /** An order of texts, by way of keys that compare by their code points. */
@@ -15,6 +18,18 @@ interface Order {
     /** As their keys do. */
     default int compare(String left, String right) {
         return ValueOrder.compare(key(left), key(right));
+    }
+
+    /** The same for UTF-8 where it lies. */
+    default int compare(byte[] left, int leftFrom, int leftTo, byte[] right, int rightFrom, int rightTo) {
+        return compare(
+                new String(left, leftFrom, leftTo - leftFrom, UTF_8),
+                new String(right, rightFrom, rightTo - rightFrom, UTF_8));
+    }
+
+    /** Writes each text's {@link #key(String)}, for one thread. */
+    default Utf8Spans.Writer keys() {
+        return Utf8Spans.byString(this::key);
     }
 
     /** The key under a collation, which if it is deterministic breaks ties by bytes. */

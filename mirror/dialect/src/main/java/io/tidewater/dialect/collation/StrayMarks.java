@@ -11,6 +11,8 @@ import java.util.function.Predicate;
  * depends on what comes before that point, so the comparison contradicts the keys, and even itself.
  */
 final class StrayMarks implements Predicate<String> {
+    static final Predicate<String> NONE = _ -> false;
+
     private final boolean backward;
     private final Repertoire withoutLetter;
     private final Repertoire accents;
@@ -26,12 +28,12 @@ final class StrayMarks implements Predicate<String> {
 
     static Predicate<String> under(Recipe recipe) {
         if (recipe.provider() != Recipe.Provider.ICU) {
-            return _ -> false;
+            return NONE;
         }
         return IcuOrder.collator(recipe.locale(), recipe.rules())
                 .filter(collator -> collator.isFrenchCollation() || collator.isAlternateHandlingShifted())
                 .<Predicate<String>>map(StrayMarks::new)
-                .orElse(_ -> false);
+                .orElse(NONE);
     }
 
     private static Repertoire ignored(RuleBasedCollator collator, int strength, boolean shifted) {

@@ -2,6 +2,7 @@ package io.tidewater.dialect.duckdb;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.function.OperationNames;
 import io.tidewater.dialect.plan.Call;
@@ -108,10 +109,11 @@ public record CallTree(Expr root, List<Expr> leaves) {
                 : Optional.empty();
     }
 
-    /** Java compares numerics without making their keys. */
+    /** Java compares numerics and collated texts without making their keys. */
     private static boolean comparesKeys(Call call) {
         return Comparison.of(call).isPresent()
-                && call.children().stream().anyMatch(side -> side.isCallOf(FunctionTable.operation("#numeric_key")));
+                && (call.children().stream().anyMatch(side -> side.isCallOf(FunctionTable.operation("#numeric_key")))
+                        || CollatedFunctions.withoutKeys(call).isPresent());
     }
 
     private static boolean isRoot(Call call) {

@@ -2,8 +2,6 @@ package io.tidewater.dialect.duckdb;
 
 import io.tidewater.dialect.JavaFunction;
 import io.tidewater.dialect.JavaFunction.Carrier;
-import io.tidewater.dialect.collation.Leaders;
-import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.function.TimeFunctions;
 import io.tidewater.dialect.plan.Evaluator;
@@ -37,7 +35,7 @@ public final class DuckDbSetup {
                         (index, carried) ->
                                 Carriers.read(carried, export.parameters().get(index)),
                         values -> call(export, values)));
-        return Stream.concat(exported, Stream.of(leadingKey(), clock())).toList();
+        return Stream.concat(exported, Stream.of(clock())).toList();
     }
 
     private static JavaFunction clock() {
@@ -47,17 +45,6 @@ public final class DuckDbSetup {
                 Carrier.BIGINT,
                 (_, carried) -> carried,
                 _ -> TimeFunctions.clock());
-    }
-
-    /** The rows of a chunk that share the reading of its last argument compete with each other. */
-    private static JavaFunction leadingKey() {
-        return new JavaFunction(
-                LeadingKeys.FUNCTION,
-                List.of(Carrier.VARCHAR, Carrier.VARCHAR, Carrier.BIGINT),
-                Carrier.VARCHAR,
-                (_, carried) -> carried instanceof Long wanted ? new Leaders(wanted) : carried,
-                values -> carrying(() ->
-                        CollatedFunctions.leadingKey((String) values[0], (String) values[1], (Leaders) values[2])));
     }
 
     /** The error that PostgreSQL would have raised in place of the engine's. */

@@ -216,7 +216,8 @@ public final class PlanWriter {
         String distinct = expressions.keys(arrangement.distinctOn());
         String order = clause(
                 " ORDER BY ",
-                expressions.order(outerValues.isWithinCorrelated() ? arrangement.order() : LeadingKeys.of(select)));
+                expressions.order(
+                        outerValues.isWithinCorrelated() ? arrangement.order() : LeadingKeys.forEngine(select)));
         boolean numbered = !distinct.isEmpty()
                 && select.slots().stream()
                         .anyMatch(slot -> Lookalikes.isRebuilt(slot.type()) && used.containsKey(slot));

@@ -2,17 +2,19 @@ package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.collation.Collations;
-import io.tidewater.dialect.collation.Leaders;
+import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.PrimitiveBody.Casing;
+import io.tidewater.dialect.plan.PrimitiveBody.CollatedKey;
+import io.tidewater.dialect.plan.PrimitiveBody.TextOrder;
 import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.dialect.value.Regex;
-import io.tidewater.dialect.value.Texts;
 import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -28,20 +30,16 @@ public final class CollatedFunctions {
     private static final Set<String> SEARCHES =
             Set.of("~~", "~~*", "strpos", "position", "replace", "split_part", "starts_with", "^@", "string_to_array");
 
-    /** About how many times as long as its text a key can be. */
-    private static final long KEY_GROWTH = 12;
-
     private static final String CHOOSE = "Use the COLLATE clause to set the collation explicitly.";
 
     private CollatedFunctions() {}
 
     static void define(FunctionTable table) {
-        table.scalar("#sort_key(text, text) text").java((String text, String collation) -> key(text, collation));
-        table.scalar("#compare_texts(text, text, text) int8")
-                .java((String left, String right, String collation) ->
-                        find(collation).compare(left, right));
+        table.scalar("#sort_key(text, text) text").javaOfAll(new CollatedKey());
+        table.scalar("#leading_key(text, text, int8) text").javaOfAll(new CollatedKey(), Trait.LENIENT);
+        table.scalar("#compare_texts(text, text, text) int8").javaOfAll(new TextOrder());
         table.scalar("#jsonb_order(jsonb, text) text")
-                .java((String json, String collation) -> JsonValue.parse(json).orderKey(text -> key(text, collation)));
+                .java((String json, String collation) -> JsonValue.parse(json).orderKey(find(collation)::key));
         table.scalar("#lower(text, text) text").javaOfAll(new Casing(false));
         table.scalar("#upper(text, text) text").javaOfAll(new Casing(true));
         table.scalar("#initcap(text, text) text").javaOfAll(new TextRewrite(a -> {
@@ -99,9 +97,23 @@ public final class CollatedFunctions {
                         new Expr.Constant(0L, SqlType.INT8)));
     }
 
-    public static String leadingKey(String text, String collation, Leaders leaders) {
-        String last = leaders.ruleOut(text, find(collation));
-        return last == null ? key(text, collation) : last;
+    /** Whether it is the key of a text. Its arguments are that text, and the collation's fingerprint. */
+    public static boolean isKey(Expr value) {
+        return value.isCallOf(FunctionTable.operation("#sort_key"));
+    }
+
+    /** A comparison of two keys that makes neither. It suits all but a join, which makes each key once for many pairs. */
+    public static Optional<Expr> withoutKeys(Call call) {
+        if (call.children().size() != 2 || !call.children().stream().allMatch(CollatedFunctions::isKey)) {
+            return Optional.empty();
+        }
+        List<Expr> left = call.argument(0).children();
+        Expr right = call.argument(1).children().getFirst();
+        Expr order = Call.of(
+                FunctionTable.operation("#compare_texts"), SqlType.INT8, left.getFirst(), right, left.getLast());
+        return Comparison.of(call)
+                .filter(Comparison::needsOrder)
+                .map(comparison -> comparison.apply(order, new Expr.Constant(0L, SqlType.INT8)));
     }
 
     /** The strings in a jsonb always have the database's collation. */
@@ -151,14 +163,6 @@ public final class CollatedFunctions {
                     .withHint(CHOOSE);
         }
         return functions.collations().get(derivation.collation());
-    }
-
-    private static String key(String text, String collation) {
-        Collation found = find(collation);
-        if (!found.equals(Collation.BUILT_IN)) {
-            Texts.checkLength(KEY_GROWTH * text.length());
-        }
-        return found.key(text);
     }
 
     private static Expr named(Collation collation) {

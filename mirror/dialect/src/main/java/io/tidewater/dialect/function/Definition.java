@@ -133,11 +133,12 @@ final class Definition {
         javaOfAll(a -> body.apply(typed(a.value(0)), typed(a.value(1)), typed(a.value(2)), typed(a.value(3))));
     }
 
-    void javaOfAll(Operation.Body body) {
+    void javaOfAll(Operation.Body body, Trait... traits) {
         implement(operation -> {
             boolean needed =
                     operation.syntax() == null || !operation.repeatedArguments().isEmpty();
-            return needed ? operation.computedBy(body).with(Trait.EXPORTED) : operation.computedBy(body);
+            Operation whole = operation.computedBy(body).with(traits);
+            return needed ? whole.with(Trait.EXPORTED) : whole;
         });
     }
 

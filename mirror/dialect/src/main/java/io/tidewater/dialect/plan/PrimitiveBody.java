@@ -132,6 +132,38 @@ public sealed interface PrimitiveBody extends Operation.Body {
         }
     }
 
+    /** How two texts compare, as -1, 0 or 1, by the collation whose fingerprint is the third argument. */
+    record TextOrder() implements PrimitiveBody {
+        public Collation collation(Arguments arguments) {
+            return Collation.find(arguments.text(2)).orElseThrow();
+        }
+
+        @Override
+        public Object apply(Arguments arguments) {
+            byte[] left = arguments.bytes(0);
+            byte[] right = arguments.bytes(1);
+            return (long) collation(arguments).compare(left, 0, left.length, right, 0, right.length);
+        }
+    }
+
+    /**
+     * A text's sort key, by the collation whose fingerprint is the second argument. A third argument says that only so many first
+     * rows are wanted, or last ones if it is negative. A row that so many others beat may then get any key that sorts behind theirs.
+     * Three more arguments follow for each key that is compared earlier: its value, whether it descends, and whether nulls come first.
+     */
+    record CollatedKey() implements PrimitiveBody {
+        public Collation collation(Arguments arguments) {
+            return Collation.find(arguments.text(1)).orElseThrow();
+        }
+
+        @Override
+        public @Nullable Object apply(Arguments arguments) {
+            return arguments.get(0) instanceof String text
+                    ? collation(arguments).key(text)
+                    : null;
+        }
+    }
+
     /** The texts that are not null, one after the other. */
     record Concatenation() implements PrimitiveBody {
         @Override

@@ -107,6 +107,16 @@ public final class Utf8Spans {
         return length;
     }
 
+    public static boolean isAscii(byte[] data, int from, int to) {
+        long seen = 0;
+        int at = from;
+        for (; at < to - Long.BYTES; at += Long.BYTES) {
+            seen |= (long) WORDS.get(data, at);
+        }
+        long last = at == to ? 0 : word(data, at) << (Byte.SIZE * (at + Long.BYTES - to));
+        return ((seen | last) & (ONES << 7)) == 0;
+    }
+
     public static Reader startsWith(byte[] prefix) {
         return (data, from, to) -> to - from >= prefix.length && standsAt(prefix, data, from) ? 1 : 0;
     }

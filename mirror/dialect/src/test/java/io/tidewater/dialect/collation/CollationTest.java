@@ -1,5 +1,6 @@
 package io.tidewater.dialect.collation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,16 +14,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,7 +97,7 @@ class CollationTest {
                     .isEmpty();
             for (int i = 1; i < sorted.size(); i++) {
                 for (String other : List.of(sorted.get(i - 1), sorted.get(Math.max(0, i - 20)), texts.get(i))) {
-                    assertThat(Integer.signum(order.compare(sorted.get(i), other)))
+                    assertThat(Integer.signum(compareInPlace(order, sorted.get(i), other)))
                             .as("%s against %s", sorted.get(i), other)
                             .isEqualTo(Integer.signum(ValueOrder.compare(order.key(sorted.get(i)), order.key(other))));
                 }
@@ -108,28 +105,19 @@ class CollationTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 3, 40, -1, -7})
-    void textsThatAreRuledOutAreNeverAmongTheFirst(long wanted) {
+    @Test
+    void aKeyTakesOneByteOnEachLevelForACharacterOfAscii() {
         Collation collation = Collation.of(new SourceCollation(0, "public", "mine", ENGLISH, "", Map.of()));
-        var random = new SplittableRandom(wanted);
-        List<String> texts = Stream.generate(() -> random.ints(random.nextInt(4), 0, 10)
-                        .mapToObj(i -> ALPHABETS.getFirst().substring(i, i + 1))
-                        .collect(Collectors.joining()))
-                .limit(2000)
-                .toList();
-        var leaders = new Leaders(wanted);
-        Comparator<String> order = (a, b) -> Long.signum(wanted) * ValueOrder.compare(a, b);
+        String text = "https://Example.org/a-page?q=12";
 
-        List<String> spared = texts.stream()
-                .map(text -> Objects.requireNonNullElseGet(leaders.ruleOut(text, collation), () -> collation.key(text)))
-                .sorted(order)
-                .toList();
+        assertThat(collation.key(text).getBytes(UTF_8)).hasSizeLessThanOrEqualTo(5 * text.length() + 4);
+    }
 
-        List<String> whole = texts.stream().map(collation::key).sorted(order).toList();
-        int count = (int) Math.abs(wanted);
-        assertThat(spared.subList(0, count)).isEqualTo(whole.subList(0, count));
-        assertThat(Collections.frequency(spared, spared.getLast())).isGreaterThan(texts.size() / 2);
+    /** Each text lies between letters that would join it if they were read. */
+    private static int compareInPlace(Order order, String left, String right) {
+        byte[] a = ("c" + left + "h").getBytes(UTF_8);
+        byte[] b = ("d" + right + "\u0306").getBytes(UTF_8);
+        return order.compare(a, 1, a.length - 1, b, 1, b.length - 2);
     }
 
     @ParameterizedTest

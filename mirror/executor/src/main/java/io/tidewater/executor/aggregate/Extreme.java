@@ -1,12 +1,19 @@
 package io.tidewater.executor.aggregate;
 
 import io.tidewater.base.Work;
+import io.tidewater.dialect.collation.Collation;
+import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
+import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Picks the first input from the row in which the last one is least, or greatest. */
 public final class Extreme implements Picking {
@@ -15,9 +22,30 @@ public final class Extreme implements Picking {
     /** Of two equal values that look different, PostgreSQL keeps the later one, unless they are of type char(n). */
     private final boolean keepsFirst;
 
+    /** What orders the last input, if that is a text in place of its key. */
+    private final @Nullable Collation collation;
+
     Extreme(Aggregate call, boolean greatest) {
+        collation = collationOf(call).orElse(null);
         this.greatest = greatest;
         keepsFirst = call.type().is(Kind.BPCHAR);
+    }
+
+    /** The call's arguments. A comparison can stop at the first letter that differs, so no key is made of a collated text. */
+    static List<Expr> inputsOf(Aggregate call) {
+        List<Expr> arguments = call.arguments();
+        return collationOf(call).isEmpty()
+                ? arguments
+                : List.of(arguments.getFirst(), arguments.getLast().children().getFirst());
+    }
+
+    private static Optional<Collation> collationOf(Aggregate call) {
+        boolean hasKey = call.function() == AggregateFunction.ARG_MIN || call.function() == AggregateFunction.ARG_MAX;
+        return hasKey
+                        && CollatedFunctions.isKey(call.arguments().getLast())
+                        && call.arguments().getLast().children().getLast().constant() instanceof String fingerprint
+                ? Optional.of(Collation.find(fingerprint).orElseThrow())
+                : Optional.empty();
     }
 
     @Override
@@ -41,7 +69,9 @@ public final class Extreme implements Picking {
         if (earlier < 0 || later < 0) {
             return Math.max(earlier, later);
         }
-        int order = keys.compare(earlier, keys, later);
+        int order = collation != null && keys instanceof ByteValues texts
+                ? texts.compare(earlier, texts, later, collation)
+                : keys.compare(earlier, keys, later);
         return (order == 0 ? keepsFirst : (order > 0) == greatest) ? earlier : later;
     }
 

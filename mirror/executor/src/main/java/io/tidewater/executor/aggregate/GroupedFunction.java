@@ -50,7 +50,7 @@ public interface GroupedFunction {
                                 call.arguments().stream(),
                                 Stream.of(call.order().getFirst().value()))
                         .toList()
-                : call.arguments();
+                : Extreme.inputsOf(call);
     }
 
     /** Whether it needs so little of its order that the rows are better left unsorted. */

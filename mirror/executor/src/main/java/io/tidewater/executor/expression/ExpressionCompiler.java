@@ -1,6 +1,7 @@
 package io.tidewater.executor.expression;
 
 import io.tidewater.base.Work;
+import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -135,6 +137,10 @@ public final class ExpressionCompiler {
                 return of(Core.when(arguments.getFirst(), Core.TRUE, otherwise));
             } else if (call.isCallOf(Core.IN)) {
                 return inList(arguments.getFirst(), arguments.subList(1, arguments.size()));
+            }
+            Optional<Expr> direct = CollatedFunctions.withoutKeys(call);
+            if (direct.isPresent()) {
+                return of(direct.get());
             }
             var function = VectorFunction.of(withoutNumericKeys(call));
             return new Application(function, of(function.operands()));

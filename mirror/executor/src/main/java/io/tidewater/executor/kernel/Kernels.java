@@ -8,6 +8,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Operation.Trait;
 import io.tidewater.dialect.plan.PrimitiveBody;
 import io.tidewater.dialect.plan.PrimitiveBody.Casing;
+import io.tidewater.dialect.plan.PrimitiveBody.CollatedKey;
 import io.tidewater.dialect.plan.PrimitiveBody.Concatenation;
 import io.tidewater.dialect.plan.PrimitiveBody.Extreme;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericConversion;
@@ -19,6 +20,7 @@ import io.tidewater.dialect.plan.PrimitiveBody.OfLongs;
 import io.tidewater.dialect.plan.PrimitiveBody.Rounding;
 import io.tidewater.dialect.plan.PrimitiveBody.Same;
 import io.tidewater.dialect.plan.PrimitiveBody.TextMeasure;
+import io.tidewater.dialect.plan.PrimitiveBody.TextOrder;
 import io.tidewater.dialect.plan.PrimitiveBody.TextPart;
 import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
@@ -101,6 +103,8 @@ final class Kernels {
             case Casing casing ->
                 withUniformRest(
                         in -> TextKernels.inCase((ByteValues) in.get(0), casing.collation(in.row(0)), casing.upper()));
+            case TextOrder order -> in -> CollatedKernels.compare(in, order.collation(in.row(0)));
+            case CollatedKey key -> in -> CollatedKernels.keys(in, key.collation(in.row(0)));
             case Concatenation _ ->
                 in -> TextKernels.concatenate(in, call.operation().has(Trait.LENIENT) ? null : in.nulls());
             case Extreme(int sign) -> in -> OrderKernels.extreme(in, sign);

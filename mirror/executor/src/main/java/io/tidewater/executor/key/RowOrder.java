@@ -4,6 +4,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.executor.vector.ByteValues;
+import io.tidewater.executor.vector.Contenders;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
@@ -63,48 +64,7 @@ public final class RowOrder {
     public int[] contenders(int size, int wanted) {
         Vector key = key(0);
         SortKey direction = directions.getFirst();
-        // A heap with the worst on top. Rows that are stored in order are met from their better end.
-        boolean backwards = compare(key, direction, 0, size - 1) > 0;
-        int[] best = backwards ? Selections.range(size - wanted, size) : Selections.all(wanted);
-        for (int place = wanted / 2; place >= 0; place--) {
-            sink(best, place, key, direction);
-        }
-        int[] rows = Arrays.copyOf(best, 4 * wanted);
-        int count = wanted;
-        for (int met = wanted; met < size; met++) {
-            int row = backwards ? size - 1 - met : met;
-            int order = compare(key, direction, row, best[0]);
-            if (order <= 0) {
-                rows = count < rows.length ? rows : Arrays.copyOf(rows, 2 * count);
-                rows[count++] = row;
-                if (order < 0) {
-                    best[0] = row;
-                    sink(best, 0, key, direction);
-                }
-            }
-        }
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            if (compare(key, direction, rows[i], best[0]) <= 0) {
-                rows[kept++] = rows[i];
-            }
-        }
-        Arrays.sort(rows, 0, kept);
-        return Selections.first(rows, kept);
-    }
-
-    private static void sink(int[] heap, int place, Vector key, SortKey direction) {
-        int row = heap[place];
-        for (int child; (child = 2 * place + 1) < heap.length; place = child) {
-            if (child + 1 < heap.length && compare(key, direction, heap[child + 1], heap[child]) > 0) {
-                child++;
-            }
-            if (compare(key, direction, heap[child], row) <= 0) {
-                break;
-            }
-            heap[place] = heap[child];
-        }
-        heap[place] = row;
+        return Contenders.among(size, wanted, (row, other) -> compare(key, direction, row, other));
     }
 
     private static int compare(Vector key, SortKey direction, int row, int other) {

@@ -5,6 +5,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.duckdb.LeadingKeys;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.CommonTable;
@@ -352,7 +353,7 @@ final class PlanCompiler {
         List<Projection> outputs = used.among(select.outputs());
         List<SortKey> order = UsedSlots.orderOf(select);
         List<Expr> values = new ArrayList<>(Lists.transform(outputs, Projection::value));
-        values.addAll(Lists.transform(order, SortKey::value));
+        values.addAll(Lists.transform(correlated || order.isEmpty() ? order : LeadingKeys.of(select), SortKey::value));
         values.addAll(arrangement.distinctOn());
 
         Operator rows = new JoinCompiler(this).compile(select.from(), select.where(), correlated);

@@ -2,6 +2,8 @@ package io.tidewater.executor.vector;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.base.Work;
+import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Utf8Spans;
 import io.tidewater.dialect.value.ValueText;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry that no row holds may come from a row that a policy hides, so nothing that can fail may be computed of it.
  */
 public final class ByteValues extends Vector {
+    /** Comparing so many is not worth a note to the {@link Work}. */
+    private static final int UNNOTED_BYTES = 256;
+
     private final byte[] data;
     private final int[] offsets;
     private final int entryCount;
@@ -214,6 +219,19 @@ public final class ByteValues extends Vector {
         var bytes = (ByteValues) other;
         return Arrays.compareUnsigned(
                 data, start(row), end(row), bytes.data, bytes.start(otherRow), bytes.end(otherRow));
+    }
+
+    /** Of two texts, neither null: -1, 0 or 1. */
+    public int compare(int row, ByteValues other, int otherRow, Collation collation) {
+        int start = start(row);
+        int end = end(row);
+        int otherStart = other.start(otherRow);
+        int otherEnd = other.end(otherRow);
+        long bytes = (long) (end - start) + (otherEnd - otherStart);
+        if (bytes > UNNOTED_BYTES) {
+            Work.step(bytes);
+        }
+        return collation.compare(data, start, end, other.data, otherStart, otherEnd);
     }
 
     /** Of entries that it shares with other vectors, it counts a part for each row. */

@@ -124,7 +124,7 @@ public final class Windows {
                 Function<Expr, CompiledExpression> compiler) {
             this.call = call;
             this.sort = sort;
-            argumentPlaces = inputs.add(call.arguments(), compiler);
+            argumentPlaces = inputs.add(GroupedFunction.inputsOf(call), compiler);
             offsetPlaces = inputs.add(window.frame().offsets(), compiler);
             Expr filter = call.clauses().filter();
             filterPlace = filter.equals(Core.TRUE) ? -1 : inputs.add(List.of(filter), compiler)[0];
