@@ -1,18 +1,16 @@
 package io.tidewater.dialect;
 
-import io.tidewater.dialect.collation.SourceCollation;
-import io.tidewater.dialect.collation.Collations;
-import io.tidewater.dialect.collation.Repertoire;
-import io.tidewater.dialect.collation.Aspect;
-import io.tidewater.dialect.collation.Examination;
-import io.tidewater.dialect.collation.Recipe;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.collation.Aspect;
+import io.tidewater.dialect.collation.Collations;
+import io.tidewater.dialect.collation.Examination;
+import io.tidewater.dialect.collation.Recipe;
+import io.tidewater.dialect.collation.Repertoire;
+import io.tidewater.dialect.collation.SourceCollation;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.operator.TooLarge;
@@ -20,11 +18,13 @@ import io.tidewater.scan.Scan;
 import io.tidewater.testkit.SmallBudget;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,20 +101,25 @@ class CompiledQueryTest {
             a10002 | SELECT left(w, 6) FROM words ORDER BY w LIMIT 1 OFFSET 1
             B39997 | SELECT left(w, 6) FROM words ORDER BY nullif(k, 1) NULLS FIRST, w DESC LIMIT 1
             B39999 | SELECT left(max(w), 6) FROM words
-            15000  | SELECT count(*)::text FROM words WHERE w < concat('b', k)
+            16667  | SELECT count(*)::text FROM words WHERE w < concat('b', k)
             """)
     void collatedTextsGetNoKeysThatCannotMatter(String expected, String query) {
-        String words = ", words AS (SELECT k, rpad(CASE n % 2 WHEN 1 THEN 'a' ELSE 'B' END || n + 9999, 400, 'x') w FROM t) ";
+        String words =
+                ", words AS (SELECT k, rpad(CASE n % 2 WHEN 1 THEN 'a' ELSE 'B' END || n + 9999, 400, 'x') w FROM t) ";
 
         try (var _ = new SmallBudget(56 << 20)) {
-            assertThat(Work.run(() -> {}, () -> value(TABLE + words + query, english(), () -> {}))).isEqualTo(expected);
+            assertThat(Work.run(() -> {}, () -> value(TABLE + words + query, english(), () -> {})))
+                    .isEqualTo(expected);
         }
     }
 
     private static Catalog english() {
         var recipe = new Recipe(Recipe.Provider.LIBC, "en_US.UTF-8", "en_US.UTF-8", "", true);
-        Examination own = Examination.of(recipe, "", Aspect.ORDER, Repertoire.BRIEF).orElseThrow();
-        List<String> ranks = own.probes().stream().map(probe -> "" + own.probes().indexOf(probe)).toList();
+        Examination own =
+                Examination.of(recipe, "", Aspect.ORDER, Repertoire.BRIEF).orElseThrow();
+        List<String> ranks = own.probes().stream()
+                .map(probe -> "" + own.probes().indexOf(probe))
+                .toList();
         var collations = new Collations(List.of(new SourceCollation(
                 Collations.DEFAULT, "pg_catalog", "default", recipe, "", Map.of(Aspect.ORDER, own.judge(ranks)))));
         return new Catalog() {

@@ -12,7 +12,17 @@ final class IcuOrder implements Order {
     @SuppressWarnings("ThreadLocalUsage") // There is one order for each collation in use.
     private final ThreadLocal<Collator> collators;
 
+    /** The same for the first level alone. */
+    @SuppressWarnings("ThreadLocalUsage")
+    private final ThreadLocal<Collator> ofLetters;
+
     private IcuOrder(Collator frozen) {
+        ofLetters = ThreadLocal.withInitial(() -> {
+            var collator = (RuleBasedCollator) frozen.cloneAsThawed();
+            collator.setStrength(Collator.PRIMARY);
+            collator.setCaseLevel(false);
+            return collator;
+        });
         collators = ThreadLocal.withInitial(frozen::cloneAsThawed);
     }
 
@@ -36,9 +46,11 @@ final class IcuOrder implements Order {
         return asText(raw.bytes, raw.size);
     }
 
+    /** Beyond the first level ICU4J's comparison can contradict its keys and PostgreSQL: it puts Éße before eßÉ. */
     @Override
     public int compare(String left, String right) {
-        return collators.get().compare(left, right);
+        int found = ofLetters.get().compare(left, right);
+        return found != 0 ? found : Order.super.compare(left, right);
     }
 
     /** The key's one zero, at its end, becomes {@link #END}. */

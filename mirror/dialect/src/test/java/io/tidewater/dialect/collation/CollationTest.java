@@ -1,5 +1,7 @@
 package io.tidewater.dialect.collation;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -103,6 +105,31 @@ class CollationTest {
                 }
             }
         }
+    }
+
+    /** The test above gets this machine's own ICU, since that is the source's. */
+    @ParameterizedTest
+    @ValueSource(strings = {"en-US", "sv", "de-u-co-phonebk-kn-kf-upper-ka-shifted", "und-u-ks-level1-kc"})
+    void icu4jComparesAsItsKeysDo(String locale) {
+        Order order = IcuOrder.open(locale, "").orElseThrow();
+        List<String> texts = IntStream.range(' ', 0x180)
+                .mapToObj(Character::toString)
+                .flatMap(c -> Stream.of("É" + c + "e", "e" + c + "É", "e" + c + "e", c + "a", c + "ß", c))
+                .sorted(Comparator.comparing(order::key, ValueOrder::compare))
+                .toList();
+        List<String> keys = texts.stream().map(order::key).toList();
+
+        List<List<String>> contradicted = new ArrayList<>();
+        for (int i = 0; i < texts.size(); i++) {
+            for (int j = Math.max(0, i - 100); j < i; j++) {
+                if (Integer.signum(order.compare(texts.get(i), texts.get(j)))
+                        != Integer.signum(ValueOrder.compare(keys.get(i), keys.get(j)))) {
+                    contradicted.add(List.of(texts.get(i), texts.get(j)));
+                }
+            }
+        }
+
+        assertThat(contradicted).isEmpty();
     }
 
     @Test
