@@ -78,6 +78,32 @@ A limit of 50 still makes keys for a ninth of the rows, since each chunk starts 
 | Find a threshold by a short key in a first pass | It reads twice, and gains nothing on texts with a common beginning. |
 | Learn each letter's weight from the keys of pairs, for any library | It misses contractions of three letters, such as Breton's `c'h`. |
 
+## On bytes
+
+The analytical figures had all been taken under `C`. Under `en_US` TPC-H was no slower, but 22 queries on one table of 10M rows took 1.37 of DuckDB's time, which orders by bytes.
+The worst was `GROUP BY url ORDER BY count(*) DESC, url LIMIT 10`, at 13 times: a text that only breaks ties got a key for each group. And `min` of a text made one for each row.
+
+- **Only rows that can be among the first get a key,** going by the keys before the text too. It is one loop over vectors, for both executors.
+- **`min` and `max` in Java, and comparisons within a row, make no key.**
+- **A key has a byte for each character of ASCII on each level.** For texts of 33 bytes it fell from 425 bytes and 2,960 ns to 155 and 460, and a comparison from 77 ns to 44. Each is the best of 15 on a busy machine. At half a nanosecond a byte, the roofline of that key is 80 ns.
+
+Times in ms over 5M rows on 8 cores, at a load of 80 to 170 on 32, so only large factors count. Ours are medians of three, except the 67 s, and PostgreSQL's single runs. All of "after" precedes the fast path for punctuation, which has no weight on three levels.
+That cut the last two rows' processor time from 2,213 to 866 and from 2,886 to 1,616.
+
+| query | before | after | parallel PostgreSQL 18 |
+|---|---|---|---|
+| `min(url), max(title)` | 66,965 | 260 | 672 |
+| The ten commonest URLs | 11,515 | 390 | 6,477 |
+| The same of `lower(title)` | 5,626 | 564 | 9,233 |
+| `min(url)` by phrase | 2,276 | 425 | 828 |
+| `ORDER BY phrase LIMIT 10` | 552 | 179 | 314 |
+| `title > 'news'` | | **563** | 437 |
+| `ORDER BY url DESC LIMIT 50` | | **857** | 519 |
+
+A quiet run of these at 10M rows passed its time limit and gave nothing. In DuckDB, `min` and `max` still make a key for each row, and each chunk still finds its own first rows.
+
+Comparing a column with its reverse then showed that ICU4J's comparison contradicts its own keys and PostgreSQL: it puts `Éße` before `eßÉ`. Ranges had used it all along. It now decides only the first level, and keys the rest.
+
 ## Before the source is described
 
 What 0.2.0 stored has no attributes, and an absent attribute read as "none": after an upgrade text went by bytes, sessions started in UTC, `SELECT *` lacked generated columns,

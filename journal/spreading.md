@@ -73,6 +73,16 @@ Lookups by key at 300 a second on the asking node had a p99 of 6.2 ms alone, and
 H5 took 1,171 to 3,061 ms (median 1,387) before totals moved to the new scheduler, and 1,200 to 4,523 (median 2,401) after, in five runs each.
 One difference was that the asking node now waited for a peer's share to be overdue. For totals it again takes over as soon as it is idle. That was not measured.
 
+TPC-H at scale 6 was measured later, with four nodes on 4 cores each. For one node, `query.spread_rows` was out of reach. Times are in ms, the median of five in each of two starts, and the first starts' answers were equal.
+The machine's load was 15 even after the runs on one node, which is unexplained.
+
+| query | 1 | 3 | 5 | 9 | 10 | 12 | 13 | 18 | 21 |
+|---|---|---|---|---|---|---|---|---|---|
+| One | 996, 938 | 113, 111 | 99, 92 | 400, 438 | 256, 240 | 116, 111 | 624, 689 | 789, 886 | 488, 566 |
+| Four | 393, 373 | 191, 188 | 175, 152 | 327, 330 | 224, 250 | 156, 140 | 310, 295 | 331, 325 | 198, 209 |
+
+No spread query took under 140 ms, so the three that one node answers sooner lost. That floor was not profiled.
+
 ## Analysts at a tenth
 
 At 2 billion rows on four nodes, 87% of 2.5 analysts' queries a second timed out, and the garbage of their scans took the tenants' median to 3 s. Two rules followed, and neither has been measured at that size.
