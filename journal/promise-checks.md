@@ -584,12 +584,14 @@ The earlier changes to the recorders had not been kept, so these were made again
 | The same | `built-in`, `source.max_pending_rows = 60000` | 9071711 | 11: pauses, cuts, a kill of all sources | 25,699 | 30,485 | 183 to 276 | Held. 4,464 writes got `53000`. All 17 planted faults were found, four of them against the rule for `72000`. |
 | The same | `postgres` on 18, two capture nodes | 9071712 | 6, all on capture | 6,091 | 4,398, and 39 feeds | 161 to 276 | Held. |
 | The same | `postgres` on 18 | 9072414 | 16: 5 crashes of PostgreSQL, 5 lost slots, 6 failovers | 6,034 | 5,001, and 40 feeds | 218 to 315 | Held. With failovers, reads are compared with the ledger but not with the log. |
+| `9264efe1` with that fix | `built-in`, four query nodes that divide tenants | 90737001 | 9: cuts, pauses, an old disk, a clock jump, a kill of all nodes | 43,002 | 26,848 | 112 to 230 | Held. |
+| The same | `tenants` on 18 | 90737002 | 15: kills, wipes, cuts, a crash of PostgreSQL | 7,714 | 25,805 | 136 to 230 | Held. Owners gave 18,452 answers, and 3,203 queries were spread. |
 
 - **Both failures of `fresh` followed a restart of all store nodes,** and `status` was unhealthy. In the first, starting Java took 15 to 22 s, the store served after 32 s, and its requests timed out for 30 s more. In the second it served steadily about 30 s after the last node was started. That is the known issue of overloaded machines, and is not mended.
 - **A restarted store voter took 87 and 30 s to catch up, mended.** A dump of the second showed 104 threads reading its unapplied entries for lookups without a leader. Each takes Ratis's fair lock once an entry, and the threads that append and apply queued behind them all.
   A member now recalls for one caller at a time. The slowest of the next six catch-ups took 10 s, which is too few to prove the gain. The first has no dump, so its cause is inferred.
-- **With capture away,** no tenant's read that began over 18 s later was answered. 1,754 got `55000`, and the owner was served.
-- **Twelve reads got `42501` since a policy changed while they ran,** which is a known issue.
+- **With capture away,** no tenant's read that began over 18 s later was answered. 2,750 got `55000`, and the owner was served.
+- **Seventeen reads got `42501` since a policy changed while they ran,** which is a known issue.
 
 | how far | promises |
 |---|---|
