@@ -100,7 +100,7 @@ That cut the last two rows' processor time from 2,213 to 866 and from 2,886 to 1
 | `title > 'news'` | | **563** | 437 |
 | `ORDER BY url DESC LIMIT 50` | | **857** | 519 |
 
-A quiet run of these at 10M rows passed its time limit and gave nothing. In DuckDB, `min` and `max` still make a key for each row, and each chunk still finds its own first rows.
+All 22 then took 0.92 of DuckDB's time over 5M rows, in one run at a load of 58. A quiet run at 10M rows passed its time limit and gave nothing. In DuckDB, `min` and `max` still make a key for each row, and each chunk still finds its own first rows.
 
 Comparing a column with its reverse then showed that ICU4J's comparison contradicts its own keys and PostgreSQL: it puts `Éße` before `eßÉ`. Ranges had used it all along. It now decides only the first level, and keys the rest.
 
