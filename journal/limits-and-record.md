@@ -14,4 +14,22 @@
 
 None of the other options was built. Counting costs each query one update of a map and two reads of its thread's clock.
 
-**Left open.** The memory for unread results is still shared by user alone.
+## Floods
+
+One tenant of a pool, or one user, flooded a node on four shared cores, while other tenants sent four kinds of query. These are their medians in ms, over 12 s each, once, on a machine with a load of over 200. None of their queries failed.
+
+| flood | connections | in Java | quick lane | 80,000 rows | companion |
+|---|---|---|---|---|---|
+| None | | 22 | 22 | 723 | 695 |
+| A tenant's runaway joins | 40 | 26 | 33 | 1,565 | 1,366 |
+| A user's runaway joins | 40 | 21 | 24 | 1,536 | 1,472 |
+| A tenant's large groupings | 100 | 249 | 410 | 4,922 | 4,980 |
+| A tenant's lookups | 200 | 14 | 16 | 878 | 885 |
+| A user's lookups | 200 | 12 | 13 | 1,168 | 1,061 |
+| A tenant's runaways in the companion | 20 | 3 | 4 | 235 | none until the flood ended |
+| The same, with its places shared as a lane's are | 20 | 6 | 6 | 353 | 184 |
+
+The companion's queue was by user alone. What its statement will read is not known beforehand, so its tenant goes by the settings that the session's plans have read, or else by all custom ones.
+It got a fifth place, so that a lone user keeps three. The memory for unread results is now shared by tenant too.
+
+**Left open.** Why the large groupings slowed the others tenfold was not found. A half-read result in the worker can be ended only for another user, not for another tenant.

@@ -245,7 +245,7 @@ public final class Settings {
             "auto",
             "The folder of PostgreSQL's programs for [the companion](companion.md). `auto` looks in the usual places, and `off` starts none.");
     public static final Setting<Long> COMPANION_STATEMENTS = count(
-            "companion.statements", "4", "Statements that run at once in each query node's companion. Others wait.");
+            "companion.statements", "5", "Statements that run at once in each query node's companion. Others wait.");
     public static final Setting<Long> COMPANION_MEMORY = add(
             "companion.memory",
             "512MB",

@@ -7,6 +7,7 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Client;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror's session, at the position of one statement. */
@@ -23,6 +24,9 @@ public interface Asker {
 
     /** Runs a query on the mirror as the client's own would run. */
     Scans.Opened scan(String query, List<@Nullable String> parameters);
+
+    /** Waits until its user and tenant may have one of the companion's places, and holds that meanwhile. */
+    <T> T inTurn(Supplier<T> work);
 
     /** Throws if the statement should stop. */
     void check();

@@ -3,7 +3,6 @@ package io.tidewater.companion;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.PostgresPrograms;
@@ -20,7 +19,6 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +27,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A statement borrows a {@link Workspace} that only its user has had. Any thread may call.
  */
 public final class Companion implements AutoCloseable {
-    private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration BETWEEN_SEARCHES = Duration.ofSeconds(5);
 
     private final String programsSetting;
     private final Limits limits;
     private final LoadingCache<Integer, Optional<PostgresPrograms>> programs;
-    private final Semaphore turns;
-    private final LoadingCache<String, Semaphore> turnsOfUsers;
     private final Semaphore holders;
     private final AtomicLong spoolRoom;
     private final Counter starts;
@@ -54,10 +49,6 @@ public final class Companion implements AutoCloseable {
         programs = Caffeine.newBuilder()
                 .expireAfterWrite(BETWEEN_SEARCHES)
                 .build(version -> PostgresPrograms.find(programsSetting, version));
-        turns = new Semaphore(limits.statements(), true);
-        turnsOfUsers = Caffeine.newBuilder()
-                .weakValues()
-                .build(_ -> new Semaphore(Math.max(1, limits.statements() - 1), true));
         holders = new Semaphore(limits.holders());
         spoolRoom = new AtomicLong(limits.spillBytes());
         starts = context.metrics().counter("companion_starts");
@@ -95,22 +86,6 @@ public final class Companion implements AutoCloseable {
             starts.increment();
         }
         return server;
-    }
-
-    /** One turn is always left for other users. */
-    <T> T inTurn(String user, Runnable check, Supplier<T> statement) {
-        return holding(turnsOfUsers.get(user), check, () -> holding(turns, check, statement));
-    }
-
-    private static <T> T holding(Semaphore turns, Runnable check, Supplier<T> statement) {
-        while (!Uninterruptibles.tryAcquireUninterruptibly(turns, POLL)) {
-            check.run();
-        }
-        try {
-            return statement.get();
-        } finally {
-            turns.release();
-        }
     }
 
     /** Lets a session keep its workspace, until it runs what this returns. */

@@ -203,7 +203,7 @@ public final class CompanionSession implements AutoCloseable {
 
     private <T> T attempt(Asker asker, SqlText text, boolean writes, Step<T> step) {
         ClosedNames.check(text);
-        return companion.inTurn(asker.client().user(), asker::check, () -> {
+        return asker.inTurn(() -> {
             for (int attempts = 1; ; attempts++) {
                 try {
                     return withConditionsIfAble(asker, text, writes, step);

@@ -95,6 +95,8 @@ final class Gate {
     }
 
     private final int places;
+    private final int withTenants;
+    private final int withUsers;
     private final Queue<Waiter> arrivals = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean receiving = new AtomicBoolean();
     private final AtomicLong tickets = new AtomicLong();
@@ -110,7 +112,14 @@ final class Gate {
     private volatile long clockNanos;
 
     Gate(int places) {
+        this(places, places + places / 2, 2 * places);
+    }
+
+    /** With other numbers of guest places: the totals with those of tenants, and with those of users too. */
+    Gate(int places, int withTenants, int withUsers) {
         this.places = places;
+        this.withTenants = withTenants;
+        this.withUsers = withUsers;
     }
 
     void enter(Tenant tenant, Cancellation cancellation) {
@@ -268,7 +277,7 @@ final class Gate {
     }
 
     private boolean hasRoom(Share share, Part part) {
-        return held < places + (share.held == 0 ? places : part.held == 0 ? places / 2 : 0);
+        return held < (share.held == 0 ? withUsers : part.held == 0 ? withTenants : places);
     }
 
     private List<Waiter> admit() {

@@ -129,7 +129,7 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Counts the rows while they wait for their client. */
     public Answer open(HeldRows rows, RunningQuery query) {
-        return rows.open(unsent.reserve(query.user(), rows.bytes()));
+        return rows.open(unsent.reserve(query.tenant(), rows.bytes()));
     }
 
     /** Admits long work that computes a few rows without DuckDB. */
@@ -154,7 +154,7 @@ public final class QueryEngine implements AutoCloseable {
     /** Rows that Java has computed, unless there is no room to keep them for the client. */
     public Optional<Answer> hold(List<Slot> slots, CompiledQuery.Result rows, RunningQuery query) {
         return Work.briefly(() -> Work.ifAffordable(() -> JavaAnswer.held(slots, rows)))
-                .flatMap(held -> unsent.tryReserve(query.user(), held.bytes()).map(held::open));
+                .flatMap(held -> unsent.tryReserve(query.tenant(), held.bytes()).map(held::open));
     }
 
     private Answer deliver(Outcome outcome, RunningQuery query) {
@@ -297,7 +297,7 @@ public final class QueryEngine implements AutoCloseable {
 
     /** A large result holds a connection throughout, but a turn only while it computes. */
     private Answer stream(Outcome.Streaming run, RunningQuery query) {
-        return new StreamedRows(run, () -> lastTurn(query, run::next), bytes -> unsent.reserve(query.user(), bytes));
+        return new StreamedRows(run, () -> lastTurn(query, run::next), bytes -> unsent.reserve(query.tenant(), bytes));
     }
 
     /** A turn after which the query cannot start again. */

@@ -6,44 +6,49 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The part of the {@link MemoryAccount#STATEMENTS} for results that wait for their clients. Its last quarter is kept for users who hold little of it. */
+/** The part of the {@link MemoryAccount#STATEMENTS} for results that wait for their clients. Its last quarter is kept for users who hold little of it, and tenants who do may take half of that. */
 final class UnsentResults {
     private final MemoryAccount memory;
     private final Map<String, Long> byUser = new HashMap<>();
+    private final Map<Tenant, Long> byTenant = new HashMap<>();
 
     UnsentResults(long limit) {
         memory = MemoryAccount.STATEMENTS.part(limit);
     }
 
     /** Counts a result until the returned action is run. */
-    Runnable reserve(String user, long bytes) {
-        return tryReserve(user, bytes).orElseThrow(Failures::tooManyOpenResults);
+    Runnable reserve(Tenant tenant, long bytes) {
+        return tryReserve(tenant, bytes).orElseThrow(Failures::tooManyOpenResults);
     }
 
-    Optional<Runnable> tryReserve(String user, long bytes) {
+    Optional<Runnable> tryReserve(Tenant tenant, long bytes) {
         if (bytes <= QueryEngine.SMALL_RESULT_BYTES) {
             return Optional.of(() -> {});
         }
         synchronized (this) {
             long limit = memory.limitBytes();
-            boolean modest = byUser.getOrDefault(user, 0L) < limit / 16;
-            if (!memory.tryTakeLeaving(bytes, modest ? 0 : limit / 4)) {
+            long little = limit / 16;
+            long kept = byUser.getOrDefault(tenant.user(), 0L) < little
+                    ? 0
+                    : byTenant.getOrDefault(tenant, 0L) < little ? limit / 8 : limit / 4;
+            if (!memory.tryTakeLeaving(bytes, kept)) {
                 return Optional.empty();
             }
-            add(user, bytes);
+            add(tenant, bytes);
         }
         var open = new AtomicBoolean(true);
         return Optional.of(() -> {
             if (open.getAndSet(false)) {
-                add(user, -bytes);
+                add(tenant, -bytes);
                 memory.giveBack(bytes);
             }
         });
     }
 
-    private synchronized void add(String user, long bytes) {
-
-        byUser.merge(user, bytes, Long::sum);
-        byUser.remove(user, 0L);
+    private synchronized void add(Tenant tenant, long bytes) {
+        byUser.merge(tenant.user(), bytes, Long::sum);
+        byUser.remove(tenant.user(), 0L);
+        byTenant.merge(tenant, bytes, Long::sum);
+        byTenant.remove(tenant, 0L);
     }
 }

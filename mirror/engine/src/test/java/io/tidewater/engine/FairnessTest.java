@@ -132,14 +132,28 @@ class FairnessTest {
     void oneUsersUnreadResultsLeaveRoomForAnothers() {
         long megabyte = 1 << 20;
         var unsent = new UnsentResults(100 * megabyte);
-        Runnable release = unsent.reserve("ana", 75 * megabyte);
+        Runnable release = unsent.reserve(tenant("ana"), 75 * megabyte);
 
-        assertThatThrownBy(() -> unsent.reserve("ana", megabyte)).isInstanceOf(PgException.class);
-        Runnable releaseBens = unsent.reserve("ben", 25 * megabyte);
-        assertThatThrownBy(() -> unsent.reserve("cy", megabyte)).isInstanceOf(PgException.class);
+        assertThatThrownBy(() -> unsent.reserve(tenant("ana"), megabyte)).isInstanceOf(PgException.class);
+        Runnable releaseBens = unsent.reserve(tenant("ben"), 25 * megabyte);
+        assertThatThrownBy(() -> unsent.reserve(tenant("cy"), megabyte)).isInstanceOf(PgException.class);
         release.run();
-        unsent.reserve("ana", 75 * megabyte).run();
+        unsent.reserve(tenant("ana"), 75 * megabyte).run();
         releaseBens.run();
+    }
+
+    @Test
+    void oneTenantsUnreadResultsLeaveRoomForAnothersAndThoseForOtherUsers() {
+        long megabyte = 1 << 20;
+        var unsent = new UnsentResults(80 * megabyte);
+        Runnable release = unsent.reserve(tenant("pool/a"), 60 * megabyte);
+
+        assertThat(unsent.tryReserve(tenant("pool/a"), megabyte)).isEmpty();
+        Runnable releaseOthers = unsent.reserve(tenant("pool/b"), 10 * megabyte);
+        assertThat(unsent.tryReserve(tenant("pool/c"), megabyte)).isEmpty();
+        unsent.reserve(tenant("ben"), 10 * megabyte).run();
+        release.run();
+        releaseOthers.run();
     }
 
     private static Tenant tenant(String name) {

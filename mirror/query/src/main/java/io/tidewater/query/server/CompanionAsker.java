@@ -7,6 +7,7 @@ import io.tidewater.companion.schema.Blueprint;
 import io.tidewater.companion.schema.SourceSchema;
 import io.tidewater.companion.server.Scans;
 import io.tidewater.dialect.ResultColumn;
+import io.tidewater.engine.SharedPlaces;
 import io.tidewater.pgsql.codec.EncodedValues;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Client;
@@ -15,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +33,13 @@ final class CompanionAsker implements Asker {
     private final Client client;
     private final QueryRunner runner;
     private final QueryRunner.Standpoint standpoint;
+    private final SharedPlaces places;
     private final SourceSchema schema;
     private final Map<String, PreparedQuery> prepared = new HashMap<>();
     private final Map<String, Runnable> fetchChecks = new HashMap<>();
 
-    CompanionAsker(Client client, QueryRunner runner, QueryRunner.Standpoint standpoint) {
+    CompanionAsker(Client client, QueryRunner runner, QueryRunner.Standpoint standpoint, SharedPlaces places) {
+        this.places = places;
         this.client = client;
         this.runner = runner;
         this.standpoint = standpoint;
@@ -108,6 +112,11 @@ final class CompanionAsker implements Asker {
         QueryRows rows = runner.run(scan, values, FeedBounds::requireOwnStart);
         fetchChecks.putIfAbsent(LITERAL.matcher(query).replaceAll(""), rows.checkStyle());
         return new Scans.Opened(rows.fields(), rows);
+    }
+
+    @Override
+    public <T> T inTurn(Supplier<T> work) {
+        return places.inTurn(runner.tenants().withoutPlan(), this::check, work);
     }
 
     @Override

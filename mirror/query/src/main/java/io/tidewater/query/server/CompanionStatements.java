@@ -10,7 +10,6 @@ import io.tidewater.companion.Spool;
 import io.tidewater.companion.TemporaryUse;
 import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.SqlText;
-import io.tidewater.engine.Tenant;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Buffer;
@@ -106,7 +105,9 @@ final class CompanionStatements {
 
     private <T> T ask(String statement, boolean isRead, Function<CompanionAsker, T> question) {
         return runner.atOnePosition(
-                statement, isRead, standpoint -> question.apply(new CompanionAsker(client, runner, standpoint)));
+                statement,
+                isRead,
+                standpoint -> question.apply(new CompanionAsker(client, runner, standpoint, shared.companionPlaces())));
     }
 
     private final class Described {
@@ -146,7 +147,7 @@ final class CompanionStatements {
     private CompanionRows execute(
             String statement, CompanionSession.Request request, Values values, @Nullable Spool input) {
         StatementRun record = shared.activity().begin(client, statement);
-        record.runs(StatementForm.of(statement), Tenant.of(client.user()), values);
+        record.runs(StatementForm.of(statement), runner.tenants().withoutPlan(), values);
         try {
             List<@Nullable String> texts = new ArrayList<>();
             for (int i = 0; i < request.parameterTypes().size(); i++) {

@@ -7,6 +7,7 @@ import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.companion.Companion;
 import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.SharedPlaces;
 import io.tidewater.engine.duckdb.CLibrary;
 import io.tidewater.engine.spread.Fragments;
 import io.tidewater.engine.spread.SpreadScans;
@@ -76,6 +77,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 new Forwarder(context, peers, asOwner, division, engine, maintained),
                 maintained,
                 new Companion(context),
+                new SharedPlaces(Math.toIntExact(context.get(Settings.COMPANION_STATEMENTS))),
                 users,
                 peers,
                 status,

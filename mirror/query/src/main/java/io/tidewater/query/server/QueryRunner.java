@@ -21,7 +21,6 @@ import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.LiteralRules;
-import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
@@ -44,9 +43,7 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceServer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -87,6 +84,7 @@ final class QueryRunner implements AutoCloseable {
     private final SessionRights rights;
     private final Sessions.Entry activity;
     private final RecentQueries recent;
+    private final SessionTenants tenants;
     private Instant messageArrival = Instant.EPOCH;
     private Instant transactionStart = Instant.EPOCH;
     private long transactions;
@@ -99,6 +97,7 @@ final class QueryRunner implements AutoCloseable {
         this.client = client;
         this.reads = reads;
         environment = shared.context().environment();
+        tenants = new SessionTenants(client);
         recent = new RecentQueries(environment.nanoTime());
         rights = new SessionRights(shared.users(), client, environment, reads::checkWanted);
         conventions = new SessionConventions(
@@ -296,7 +295,7 @@ final class QueryRunner implements AutoCloseable {
             Consumer<T> discard) {
         long startNanos = environment.nanoTime();
         QueryPlan expected = query.reading().translated().plan();
-        Tenant tenant = tenant(expected);
+        Tenant tenant = tenants.of(expected);
         record.runs(expected.form(), tenant, parameters);
         var running = new RunningQuery(tenant, recent.traffic(), () -> {
             reads.checkWanted();
@@ -379,14 +378,8 @@ final class QueryRunner implements AutoCloseable {
         }
     }
 
-    private Tenant tenant(QueryPlan plan) {
-        SessionSettings settings = client.settings();
-        Map<String, String> marks = new HashMap<>();
-        if (!settings.role().equals(SessionSettings.NO_ROLE)) {
-            marks.put(SessionSettings.ROLE, settings.role());
-        }
-        plan.settingsRead().forEach(name -> settings.find(name).ifPresent(value -> marks.put(name, value)));
-        return new Tenant(client.user(), Map.copyOf(marks));
+    SessionTenants tenants() {
+        return tenants;
     }
 
     /** Their elements become objects several times over, before the query queues for a lane. */

@@ -4,6 +4,7 @@ import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.companion.Companion;
+import io.tidewater.engine.SharedPlaces;
 import io.tidewater.follow.Mirror;
 import io.tidewater.query.activity.Activity;
 import io.tidewater.query.warm.Workload;
@@ -17,6 +18,7 @@ record Shared(
         Forwarder forwarder,
         MaintainedAnswers maintained,
         Companion companion,
+        SharedPlaces companionPlaces,
         Users users,
         QueryPeers peers,
         Supplier<ClusterStatus> status,

@@ -21,6 +21,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A role's limits apply, and the owner sees and stops what runs on any query node. */
 class ActivityIT {
@@ -49,6 +52,7 @@ class ActivityIT {
                     CREATE TABLE tickets (id int PRIMARY KEY, tenant int); INSERT INTO tickets VALUES (1, 1), (2, 2), (3, 2);
                     ALTER TABLE tickets ENABLE ROW LEVEL SECURITY; GRANT SELECT ON tickets TO PUBLIC;
                     CREATE POLICY own ON tickets USING (tenant = current_setting('app.tenant')::int);
+                    CREATE FUNCTION count_to(n int8) RETURNS int8 LANGUAGE plpgsql AS 'DECLARE i int8 = 0; BEGIN WHILE i < n LOOP i = i + 1; END LOOP; RETURN i; END';
                     CREATE TABLE secrets (id int PRIMARY KEY);
                     CREATE ROLE portal LOGIN; CREATE ROLE limited LOGIN CONNECTION LIMIT 2;
                     ALTER ROLE limited SET statement_timeout = '2s'""");
@@ -84,6 +88,48 @@ class ActivityIT {
         Eventually.until(
                 "a closed connection no longer counts",
                 () -> state(() -> connect("limited", 0).close()).isEmpty());
+    }
+
+    /** One runs in the lanes, and one in the companion. None of the flood's runs ever ends. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(n) FROM tickets, generate_series(1, %d) n WHERE n + id > 0",
+                "SELECT max(count_to(%d)) FROM tickets"
+            })
+    void aTenantsFloodLeavesRoomForOtherTenantsAndUsers(String form) throws SQLException {
+        String endless = form.formatted(1L << 50);
+        List<Connection> flood = new ArrayList<>();
+        List<CompletableFuture<String>> runs = new ArrayList<>();
+        try (Connection neighbour = connect("portal", 0);
+                Connection owner = owner(0)) {
+            while (flood.size() < 10) {
+                Connection one = connect("portal", 0);
+                flood.add(one);
+                update(one, "SET app.tenant = 1");
+                runs.add(CompletableFuture.supplyAsync(
+                        () -> state(() -> rows(one, endless)), Thread.ofPlatform()::start));
+            }
+            String settled =
+                    "SELECT count(*) FROM tidewater.queries WHERE user_name = 'portal' AND started < now() - interval '3 s'";
+            while (!rows(owner, settled).equals(List.of("10"))) {
+                assertThat(runs).noneMatch(CompletableFuture::isDone);
+                rows(owner, "SELECT pg_sleep(0.1)");
+            }
+
+            for (Connection other : List.of(owner, neighbour, owner)) {
+                update(other, "SET app.tenant = 2; SET statement_timeout = '1min'");
+                assertThat(rows(other, "SELECT id FROM tickets WHERE id = 2")).containsExactly("2");
+                assertThat(rows(other, form.formatted(1000))).containsExactly("1000");
+                assertThat(rows(other, "SELECT md5(n::text) FROM tickets, generate_series(1, 100000) n WHERE id = 2"))
+                        .hasSize(100_000);
+            }
+            assertThat(runs).noneMatch(CompletableFuture::isDone);
+        } finally {
+            for (Connection one : flood) {
+                one.abort(Runnable::run);
+            }
+        }
     }
 
     @Test
