@@ -34,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tenants' statements on random histories, read through slices, overlays and runs, and compared with a replay and with the plain scan. */
@@ -62,12 +63,13 @@ class SliceModelTest {
                         "1 slice by id");
     }
 
-    @Test
-    void aTenantsRowsWithThoseOfNoTenantOrAnotherSearchAgreeWithTheModel() {
+    @ParameterizedTest
+    @EnumSource(names = {"OF_NOBODY_OR_SEARCHED", "FLAGGED"})
+    void aTenantsRowsWithSharedOnesAgreeWithTheModel(TenantStatement.Others others) {
         Set<String> ways = new TreeSet<>();
         for (long seed = Long.getLong("firstSeed", 0), end = seed + Long.getLong("seeds", 3); seed < end; seed++) {
             var run = new Run(seed, new SeededEnvironment(seed), 120, 45);
-            run.readsSharedRows = true;
+            run.others = others;
             assertThatCode(() -> run.play(70)).as("seed %d", seed).doesNotThrowAnyException();
             ways.addAll(run.ways);
         }
@@ -133,7 +135,7 @@ class SliceModelTest {
         private final int orders;
         private final List<Snapshot> held = new ArrayList<>();
         private Consumer<TenantStatement> reader = statement -> ways.addAll(statement.check());
-        private boolean readsSharedRows;
+        private TenantStatement.Others others = TenantStatement.Others.NONE;
         private MirrorFollower node;
 
         Run(long seed, Environment environment, int orders, int tenants) {
@@ -241,7 +243,7 @@ class SliceModelTest {
                             table.id(),
                             written.model.rows(table, snapshot.position().value())));
             for (int i = 0; i < (orders > 1000 ? 5 : 16) && !rows.isEmpty(); i++) {
-                TenantStatement statement = TenantStatement.draw(random, tables, snapshot, rows, readsSharedRows);
+                TenantStatement statement = TenantStatement.draw(random, tables, snapshot, rows, others);
                 reader.accept(statement);
                 if (i == 0) {
                     statement.checkPlainScans(plain);

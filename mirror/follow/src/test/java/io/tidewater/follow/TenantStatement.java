@@ -39,16 +39,20 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
     /** A scan yields each of the required rows once, and may add any others that pass its filter. */
     record Expected(Set<List<Value>> required, Set<List<Value>> passing) {}
 
-    /**
-     * @param rows of each table at the snapshot's position
-     * @param shared whether it also reads some orders of no tenant, or by another search
-     */
+    /** Which orders it reads beside those of its own search. */
+    enum Others {
+        NONE,
+        OF_NOBODY_OR_SEARCHED,
+        FLAGGED
+    }
+
+    /** @param rows of each table at the snapshot's position */
     static TenantStatement draw(
             Random random,
             TenantTables tables,
             Snapshot snapshot,
             Map<Integer, List<Model.Event>> rows,
-            boolean shared) {
+            Others others) {
         var statement = new TenantStatement(snapshot, new ArrayList<>(), new ArrayList<>());
         List<List<Model.Event>> joined = new ArrayList<>();
         Map<Integer, Integer> places = new HashMap<>();
@@ -59,7 +63,11 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
             }
             Filter own = Filter.and(
                     parent == null ? search(random, tables, table) : Filter.TRUE, condition(random, tables, table));
-            Filter filter = shared && parent == null ? orOthers(own, random, tables, table) : own;
+            Filter filter = switch (parent == null ? others : Others.NONE) {
+                case NONE -> own;
+                case OF_NOBODY_OR_SEARCHED -> orOthers(own, random, tables, table);
+                case FLAGGED -> orFlagged(own, random, tables, table);
+            };
             List<Column> output = table.columns().stream()
                     .filter(column -> table.keyColumnIds().contains(column.id()) || random.nextInt(3) == 0)
                     .toList();
@@ -144,6 +152,15 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
             case 1 -> Filter.or(own, otherSearch(random, tables, orders));
             default -> Filter.or(ofNobody, otherSearch(random, tables, orders), own);
         };
+    }
+
+    private static Filter orFlagged(Filter own, Random random, TenantTables tables, TableSchema orders) {
+        Filter flagged = Filter.and(
+                Filter.equal(NOTE, tables.draw(orders, orders.column(NOTE).orElseThrow())),
+                condition(random, tables, orders));
+        return random.nextBoolean()
+                ? Filter.or(flagged, own)
+                : Filter.or(orOthers(own, random, tables, orders), flagged);
     }
 
     /** By another column than the tenant's, so that it may find the same rows. */

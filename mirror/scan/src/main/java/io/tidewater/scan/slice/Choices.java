@@ -1,5 +1,7 @@
 package io.tidewater.scan.slice;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.table.filter.Filter;
@@ -7,13 +9,16 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slices that hold all rows of an OR, such as {@code buyer = 5 OR seller = 5} or {@code tenant = 5 OR tenant IS NULL}.
+ * In {@code tenant = 5 OR is_public}, the flag's value gets a slice too, which all tenants share.
  *
  * @param bounds a list for each of some columns, and then perhaps a test for null in one of those
  * @param rows a guess
@@ -37,6 +42,12 @@ record Choices(List<Filter.OnColumn> bounds, long rows) {
                 }
             }
             if (best == null) {
+                best = flagIn(reference, choice);
+                least = best == null
+                        ? 0
+                        : requireNonNull(reference.table.by(best.columnId())).expectedRows(reference.parts);
+            }
+            if (best == null) {
                 unlisted.add(choice);
             } else {
                 lists.computeIfAbsent(best.columnId(), _ -> new ArrayList<>()).addAll(best.values());
@@ -45,17 +56,30 @@ record Choices(List<Filter.OnColumn> bounds, long rows) {
         }
         List<Filter.OnColumn> bounds = new ArrayList<>();
         lists.forEach((column, values) -> bounds.add(new Filter.In(column, values)));
+        bounds.sort(Comparator.comparing(bound -> reference.seemsAFlag(bound.columnId())));
         Optional<Filter.IsNull> isNull = lists.keySet().stream()
                 .map(Filter.IsNull::new)
                 .filter(test -> unlisted.stream()
                         .allMatch(choice -> Filter.conjuncts(choice).contains(test)))
                 .findFirst();
-        if (isNull.isEmpty()) {
+        if (isNull.isEmpty() || reference.seemsAFlag(bounds.getFirst().columnId())) {
             return Optional.empty();
         } else if (!unlisted.isEmpty()) {
             bounds.add(isNull.get());
         }
         return Optional.of(new Choices(bounds, rows));
+    }
+
+    private static Filter.@Nullable In flagIn(Reference reference, Filter choice) {
+        for (Filter term : Filter.conjuncts(choice)) {
+            if (term instanceof Filter.In in
+                    && in.values().size() == 1
+                    && !reference.lists(in.columnId())
+                    && reference.seemsAFlag(in.columnId())) {
+                return in;
+            }
+        }
+        return null;
     }
 
     Filter.In first() {

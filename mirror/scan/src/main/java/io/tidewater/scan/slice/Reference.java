@@ -67,6 +67,11 @@ final class Reference {
         return false;
     }
 
+    boolean seemsAFlag(int columnId) {
+        SearchedColumn column = table.by(columnId);
+        return column != null && column.seemsAFlag(parts);
+    }
+
     /** So it is for one node's part of a large query. */
     boolean hasKeyRange() {
         int keyId = table.schema().keyColumnIds().getFirst();

@@ -125,7 +125,12 @@ final class SearchedColumn {
         byte before = seen[place];
         seen[place] = (byte) (hash | 1);
         distinct += before == 0 ? 1 : 0;
-        return leadsKey ? before == (byte) (hash | 1) : distinct >= MANY_VALUES || index(parts, layout.ids()) != null;
+        return leadsKey ? before == (byte) (hash | 1) : !seemsAFlag(parts);
+    }
+
+    /** Whether nothing says yet that its values are many, as those of tenants and keys are. */
+    boolean seemsAFlag(TableParts parts) {
+        return !leadsKey && distinct < MANY_VALUES && index(parts, layout.ids()) == null;
     }
 
     /** A guess at the rows of a value that has no slice. */

@@ -312,7 +312,12 @@ public final class SliceScans {
         reference.tenants = search.values();
         for (Filter.OnColumn bound : reference.choices.isEmpty() ? List.of(search) : reference.choices) {
             SearchedColumn column = requireNonNull(reference.table.by(bound.columnId()));
-            reference.noteSearch(column);
+            if (bound.columnId() != search.columnId() && column.seemsAFlag(reference.parts)) {
+                // It must ask for no index.
+                column.noteUsed(reference.needed);
+            } else {
+                reference.noteSearch(column);
+            }
             if (bound instanceof Filter.In(int _, List<Value> values)) {
                 for (Value tenant : values.size() == 1 ? values : ImmutableSet.copyOf(values)) {
                     readOwn(reference, column.of(tenant));
