@@ -221,7 +221,7 @@ final class FunctionDeclarations {
             SourceFunction.Declaration declared,
             boolean hasAllTypes,
             Set<ObjectName> needs) {
-        List<SourceFunction.Argument> inputs = arguments(declared, "ibv");
+        List<SourceFunction.Argument> inputs = declared.argumentsIn("ibv");
         if (!inputs.stream().allMatch(input -> exists(input.type(), needs))) {
             return "";
         }
@@ -237,18 +237,12 @@ final class FunctionDeclarations {
     }
 
     private static String heading(ObjectName name, SourceFunction.Declaration declared, List<String> defaults) {
-        List<SourceFunction.Argument> columns = arguments(declared, "t");
+        List<SourceFunction.Argument> columns = declared.argumentsIn("t");
         String result = columns.isEmpty()
                 ? ("true".equals(declared.catalog().get("proretset")) ? "SETOF " : "")
                         + declared.result().name()
                 : "TABLE (" + list(columns, List.of()) + ")";
-        return "%s (%s) RETURNS %s".formatted(name.quoted(), list(arguments(declared, "ibvo"), defaults), result);
-    }
-
-    private static List<SourceFunction.Argument> arguments(SourceFunction.Declaration declared, String modes) {
-        return declared.arguments().stream()
-                .filter(argument -> modes.indexOf(argument.mode()) >= 0)
-                .toList();
+        return "%s (%s) RETURNS %s".formatted(name.quoted(), list(declared.argumentsIn("ibvo"), defaults), result);
     }
 
     /** @param defaults of the last inputs */

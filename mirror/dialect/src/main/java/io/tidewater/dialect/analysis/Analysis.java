@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.AccessBasis;
+import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Relation;
@@ -278,5 +279,10 @@ public final class Analysis {
         if (++steps > MAX_STEPS) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the query is too complex");
         }
+    }
+
+    /** Analyzes a use of the mirror's own catalog that stands for something in a text of the source's. */
+    <T> T inOwnCatalog(Supplier<T> part) {
+        return views.unbound("", () -> bodies.outside(() -> readers.as(Actor.SESSION, true, part)));
     }
 }

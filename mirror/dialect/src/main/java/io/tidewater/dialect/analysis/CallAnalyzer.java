@@ -227,12 +227,8 @@ final class CallAnalyzer {
                     .catalog
                     .sourceDatabase()
                     .map(database -> new Expr.Constant(database, SqlType.of(Kind.NAME)));
-        } else if (name.equals("pg_has_role")
-                && expressions.analysis.views.isInside()
-                && !expressions.analysis.bodies.isInside()) {
-            // It goes by the source's roles, which it reads from a catalog of the mirror's own.
-            return expressions.analysis.views.unbound(
-                    name, () -> expressions.analysis.readers.asCaller(() -> defined(name, arguments)));
+        } else if (name.equals("pg_has_role") && asksForSourceRoles(arguments)) {
+            return expressions.analysis.inOwnCatalog(() -> defined(name, arguments));
         } else if (!overloads.isEmpty()
                 && (expressions.analysis.views.isInside() || expressions.analysis.bodies.isInside())
                 && !CatalogFunction.IDENTIFYING.contains(name)) {
@@ -254,6 +250,15 @@ final class CallAnalyzer {
                             : hosted(name, cast);
                     return Casts.explicit(functions, result, function.result());
                 });
+    }
+
+    /** Only the session's memberships are known, so a call as a function's owner must name the member. */
+    private boolean asksForSourceRoles(List<Expr> arguments) {
+        Analysis analysis = expressions.analysis;
+        return analysis.bodies.isInside()
+                ? analysis.policies.areOpen()
+                        && (arguments.size() == 3 || analysis.readers.caller().equals(Actor.SESSION))
+                : analysis.views.isInside();
     }
 
     /** Of the server's overloads, a later one is chosen if it gets a text for each text, and an id for each {@code oid}. */

@@ -10,9 +10,11 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The types that the source's functions declare, and the conversion of arguments and results to them. */
 record DeclaredTypes(Analysis analysis) {
@@ -62,6 +64,39 @@ record DeclaredTypes(Analysis analysis) {
             value = new CastAnalyzer(analysis.expressions(Scope.TOP)).assigned(value, column.modifier());
         }
         return new NamedValue(column.name(), value, column.modifier());
+    }
+
+    /** An argument of the base type, once it has passed the domain that its parameter may have. */
+    Expr checkedArgument(SourceFunction function, int place, Expr value) {
+        return checked(
+                function,
+                value,
+                declared -> Optional.of(declared.argumentsIn("ibv").get(place).type()));
+    }
+
+    /** The same for a column of the result. */
+    Expr checkedResult(Invocation call, int place, Expr value) {
+        return checked(
+                call.function(),
+                value,
+                declared -> call.returnsRows()
+                        ? declared.argumentsIn("obt").stream()
+                                .skip(place)
+                                .findFirst()
+                                .map(SourceFunction.Argument::type)
+                        : Optional.of(declared.result()));
+    }
+
+    private Expr checked(
+            SourceFunction function,
+            Expr value,
+            Function<SourceFunction.Declaration, Optional<SourceFunction.Declared>> type) {
+        return function.declaration()
+                .flatMap(type)
+                .map(SourceFunction.Declared::name)
+                .filter(function.sql().orElseThrow().checkedTypes()::contains)
+                .map(name -> new DomainCasts(analysis.expressions(Scope.TOP)).assigned(value, TypeName.parse(name)))
+                .orElse(value);
     }
 
     private Expr row(SqlType type, List<Expr> values) {

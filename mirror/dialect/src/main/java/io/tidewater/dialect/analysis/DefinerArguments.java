@@ -5,6 +5,7 @@ import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.PlanMapper;
@@ -18,13 +19,18 @@ import java.util.List;
  * beside the call instead, so that it fails whatever rows the body meets.
  */
 final class DefinerArguments extends PlanMapper {
-    private DefinerArguments() {}
+    /** Whether a certain error in a branch, such as that of a domain's check, is left for the rows that come to it. */
+    private final boolean keepsErrors;
+
+    private DefinerArguments(boolean keepsErrors) {
+        this.keepsErrors = keepsErrors;
+    }
 
     /** The call, with the early parts of each argument computed up front where that leaves nothing in it to fail. */
     static Invocation settled(Invocation call) {
         return call.with(call.arguments().stream()
                 .map(argument -> {
-                    Expr settled = new DefinerArguments().one(argument);
+                    Expr settled = new DefinerArguments(true).one(argument);
                     return canFail(settled) ? argument : settled;
                 })
                 .toList());
@@ -82,7 +88,8 @@ final class DefinerArguments extends PlanMapper {
         } else if (value.children().isEmpty() || value instanceof Aggregate || value.isCallOf(Core.UP_FRONT)) {
             return value;
         } else if (!value.isKnownEarly()) {
-            return value.map(this::one);
+            return value.map(
+                    part -> keepsErrors && Leakproof.branches(value) && Evaluator.alwaysFails(part) ? part : one(part));
         } else if (isTried(value)) {
             return value;
         }
@@ -102,7 +109,7 @@ final class DefinerArguments extends PlanMapper {
     }
 
     static boolean canFailOnRows(Expr value) {
-        return canFail(new DefinerArguments().one(value));
+        return canFail(new DefinerArguments(false).one(value));
     }
 
     static boolean canFail(Expr argument) {

@@ -28,6 +28,18 @@ record DomainCasts(ExpressionAnalyzer expressions) {
         return find(name).map(domain -> checked(asBase(cast, domain), name.name(), domain));
     }
 
+    /** A value of the base type, as an assignment to the domain with this qualified name takes it. */
+    Expr assigned(Expr value, TypeName name) {
+        SourceDomain domain = expressions
+                .analysis
+                .catalog
+                .domain(String.valueOf(name.schema()), name.name())
+                .orElseThrow(name::unsupported);
+        int modifier = CastAnalyzer.modifier(baseOf(name, domain));
+        return checked(
+                modifier < 0 ? value : new CastAnalyzer(expressions).assigned(value, modifier), name.name(), domain);
+    }
+
     /** For a type that is named here and cast to in a definition, which may name any domain. */
     void checkName(TypeName name, ExpressionAnalyzer definition) {
         if (find(name).isEmpty() && new DomainCasts(definition).find(name).isPresent()) {
@@ -55,18 +67,20 @@ record DomainCasts(ExpressionAnalyzer expressions) {
         return open;
     }
 
-    private Expr asBase(Node.Cast cast, SourceDomain domain) {
+    private static TypeName baseOf(TypeName name, SourceDomain domain) {
         domain.obstacle().ifPresent(reason -> {
             throw new PgException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "a cast to domain \"%s\" cannot be made here: %s"
-                            .formatted(cast.type().name(), reason));
+                    "a cast to domain \"%s\" cannot be made here: %s".formatted(name.name(), reason));
         });
         SqlType base = SqlType.parse(domain.base());
-        TypeName name = base.scalar().identity() instanceof UserType user
+        return base.scalar().identity() instanceof UserType user
                 ? new TypeName(user.schema(), user.typeName(), List.of(), List.of(), base.is(Kind.ARRAY))
                 : TypeName.parse(domain.base());
-        Expr value = new CastAnalyzer(expressions).analyze(new Node.Cast(cast.value(), name));
+    }
+
+    private Expr asBase(Node.Cast cast, SourceDomain domain) {
+        Expr value = new CastAnalyzer(expressions).analyze(new Node.Cast(cast.value(), baseOf(cast.type(), domain)));
         expressions.analysis.types.noteCastToDomain(value.type());
         return value;
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.RoleCatalogs;
 import io.tidewater.dialect.function.ArrayFunctions;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
@@ -29,6 +30,7 @@ import io.tidewater.pgsql.lexer.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -102,7 +104,10 @@ final class FromAnalyzer {
                                     .formatted(source.database(), source.schema(), source.name()))
                     .at(source.offset());
         }
-
+        Optional<Relation.Name> roles = sourceRoles(source);
+        if (roles.isPresent()) {
+            return roles(roles.get(), source);
+        }
         String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
         Optional<Relation.Bound> bound = analysis.views.binding(source);
         if (bound.isEmpty()) {
@@ -167,6 +172,27 @@ final class FromAnalyzer {
                                 && !analysis.views.isInside()
                         ? () -> analysis.catalog.tableOid(table).map(sql -> over(columns, sql))
                         : Optional::empty)));
+    }
+
+    /** Present if a policy names a catalog of roles here. The source prints those without their schema. */
+    private Optional<Relation.Name> sourceRoles(Source.Table source) {
+        return RoleCatalogs.ofSource(Objects.requireNonNullElse(source.schema(), RoleCatalogs.SCHEMA), source.name())
+                .filter(_ -> analysis.policies.areOpen())
+                .filter(_ -> analysis.views.isInside()
+                        || analysis.catalog.relation(source.schema(), source.name()).stream()
+                                .anyMatch(found -> found.schema().equals(RoleCatalogs.SCHEMA)));
+    }
+
+    /** It lacks some of PostgreSQL's columns, so neither all of them nor their places may count. */
+    private Input roles(Relation.Name name, Source.Table source) {
+        if (source.alias() != null && !source.alias().columns().isEmpty()) {
+            throw PgException.unsupported("renaming the columns of " + source.name());
+        }
+        Input rows = analysis.inOwnCatalog(
+                () -> table(new Source.Table(null, name.schema(), name.name(), false, null, source.offset())));
+        List<NamedValue> columns = new ArrayList<>(rows.names().columns());
+        columns.add(analysis.views.absent(source.name() + ".*"));
+        return aliased(rows.under(FromNamespace.of("", columns)), source.name(), source.alias());
     }
 
     private Expr over(List<NamedValue> columns, String expression) {

@@ -37,23 +37,20 @@ record FunctionArguments(
         return own.or(() -> column);
     }
 
-    /** By a name of the form {@code variable} or {@code [function.]parameter[.field]}. */
+    /** By a name of the form {@code variable[.field]} or {@code [function.]parameter[.field]}. */
     private Optional<NamedValue> find(List<String> parts) {
-        if (parts.size() == 1) {
-            return FromNamespace.find(variables, parts.getFirst()).or(() -> unqualified(parts));
-        }
-        return (parts.getFirst().equals(function)
-                        ? unqualified(parts.subList(1, parts.size()))
-                        : Optional.<NamedValue>empty())
-                .or(() -> unqualified(parts));
+        return among(variables, parts)
+                .or(() -> parts.size() > 1 && parts.getFirst().equals(function)
+                        ? among(values, parts.subList(1, parts.size()))
+                        : Optional.empty())
+                .or(() -> among(values, parts));
     }
 
-    private Optional<NamedValue> unqualified(List<String> parts) {
-        Optional<NamedValue> parameter = FromNamespace.find(values, parts.getFirst());
+    private static Optional<NamedValue> among(List<NamedValue> named, List<String> parts) {
+        Optional<NamedValue> whole = FromNamespace.find(named, parts.getFirst());
         return parts.size() == 1
-                ? parameter
-                : parameter
-                        .filter(row -> parts.size() == 2 && row.value().type().is(Kind.RECORD))
+                ? whole
+                : whole.filter(row -> parts.size() == 2 && row.value().type().is(Kind.RECORD))
                         .flatMap(row -> FromNamespace.find(ExpressionAnalyzer.fields(row.value()), parts.getLast()));
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.Translation;
@@ -9,12 +10,15 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -41,6 +45,17 @@ final class FunctionBodies {
 
     boolean isInside() {
         return !open.isEmpty();
+    }
+
+    /** Analyzes a text that is none of the source's, though a body has led to it. */
+    <T> T outside(Supplier<T> part) {
+        List<Open> around = List.copyOf(open);
+        open.clear();
+        try {
+            return part.get();
+        } finally {
+            open.addAll(around);
+        }
     }
 
     /** Notes a bare name. PostgreSQL looks among temporary tables first, unless the path gives them another place. */
@@ -77,8 +92,9 @@ final class FunctionBodies {
         definition
                 .omission()
                 .or(() -> definition.ownRoutine().map("it uses the source's own %s"::formatted))
-                .or(() -> sql.settings().keySet().stream()
-                        .filter(FOLLOWED.asMatchPredicate().negate())
+                .or(() -> sql.settings().entrySet().stream()
+                        .filter(setting -> !isFollowed(setting))
+                        .map(Map.Entry::getKey)
                         .findFirst()
                         .map("it sets %s"::formatted))
                 .ifPresent(reason -> {
@@ -89,15 +105,18 @@ final class FunctionBodies {
 
     /** The companion runs PL/pgSQL itself, with its loops and its order of errors. Only a policy cannot turn to it. */
     private Optional<String> obstacle(SourceFunction function) {
-        if (!function.isInPlPgSql() || !analysis.policies.areOpen()) {
-            return function.obstacle();
+        return function.obstacle().filter(_ -> !function.isInPlPgSql() || !analysis.policies.areOpen());
+    }
+
+    /** A function that sets the time zone which the session has anyway changes nothing. */
+    private boolean isFollowed(Map.Entry<String, String> setting) {
+        if (!setting.getKey().equals("timezone")) {
+            return FOLLOWED.matcher(setting.getKey()).matches();
         }
-        return Stream.concat(
-                        function.sql().map(SourceFunction.Sql::result).stream(),
-                        function.signature().parameters().stream().map(SourceFunction.Parameter::type))
-                .filter(SourceFunction.Type::domain)
-                .findAny()
-                .map(_ -> "it is written in plpgsql, and takes or returns a domain");
+        return Stream.of(analysis.conventions.times(), analysis.conventions.literals())
+                .map(Conventions.Times::zone)
+                .allMatch(own -> TimeZones.ofSetting(setting.getValue(), ZoneDatabase.of(own))
+                        .equals(Optional.of(own)));
     }
 
     /** The caller computes it. */

@@ -193,7 +193,8 @@ final class FunctionInliner {
                         .analyze(node))
                 .filter(value -> !value.contains(Aggregate.class::isInstance) && !Core.returnsSet(value));
         if (bare.isPresent()) {
-            return types.assign(bare.get(), call.columns().getFirst().type());
+            return types.checkedResult(
+                    call, 0, types.assign(bare.get(), call.columns().getFirst().type()));
         }
         return firstValues(asValues(call, declared(call, query(call, body)))).getFirst();
     }
@@ -241,12 +242,13 @@ final class FunctionInliner {
             given = ExpressionAnalyzer.fields(given.getFirst().value());
         }
         DeclaredTypes.requireCount(given.size(), call.columns().size());
-        return new Rows(
-                rows.select(),
-                Streams.zip(given.stream(), call.columns().stream(), (value, column) -> types.assign(value, column))
-                        .map(column -> call.returnsRows() ? column : column.with(call.collated(column.value())))
-                        .toList(),
-                rows.sequence());
+        List<NamedValue> columns = new ArrayList<>();
+        for (NamedValue value : given) {
+            NamedValue column = types.assign(value, call.columns().get(columns.size()));
+            Expr checked = types.checkedResult(call, columns.size(), column.value());
+            columns.add(column.with(call.returnsRows() ? checked : call.collated(checked)));
+        }
+        return new Rows(rows.select(), columns, rows.sequence());
     }
 
     private static Rows asValues(Invocation call, Rows rows) {

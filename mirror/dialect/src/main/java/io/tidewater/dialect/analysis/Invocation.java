@@ -62,7 +62,8 @@ record Invocation(
         for (List<Expr> each : values) {
             SqlType type = typeOf.apply(parameters.get(arguments.size()).type());
             boolean spread = match.spread() && arguments.size() == parameters.size() - 1;
-            arguments.add(spread ? site.array(type.element(), each) : types.assign(each.getFirst(), type));
+            Expr value = spread ? site.array(type.element(), each) : types.assign(each.getFirst(), type);
+            arguments.add(types.checkedArgument(function, arguments.size(), value));
         }
         Optional<List<ResultColumn>> fields =
                 types.fields(sql.result()).map(found -> resolved(found, sql, polymorphism));

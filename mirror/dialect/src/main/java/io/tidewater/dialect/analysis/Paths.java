@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,22 +35,30 @@ final class Paths extends PlanMapper {
 
     private final List<Expr> reached;
     private final Set<Slot> outer;
+    private final Set<Slot> settled;
     private int subqueryDepth;
     private int branchDepth;
 
-    private Paths(List<Expr> reached, Set<Slot> outer, int subqueryDepth) {
+    private Paths(List<Expr> reached, List<Expr> earlier, Set<Slot> outer, int subqueryDepth) {
+        settled = earlier.stream()
+                .flatMap(value -> value.parts().stream())
+                .flatMap(Paths::slotsOfSubquery)
+                .collect(Collectors.toSet());
         this.reached = reached;
         this.outer = outer;
         this.subqueryDepth = subqueryDepth;
     }
 
-    /** @param reached what holds on the path */
-    static Expr guarded(Expr value, List<Expr> reached) {
-        return reached.isEmpty() ? value : new Paths(reached, Plan.slotsReadBy(List.of(value)), 0).one(value);
+    /**
+     * @param reached what holds on the path
+     * @param earlier values that were computed before. Other paths read them too, and the copies of a subquery share its slots, so they must stay alike.
+     */
+    static Expr guarded(Expr value, List<Expr> reached, List<Expr> earlier) {
+        return reached.isEmpty() ? value : new Paths(reached, earlier, Plan.slotsReadBy(List.of(value)), 0).one(value);
     }
 
-    static Plan guarded(Plan rows, List<Expr> reached) {
-        return reached.isEmpty() ? rows : new Paths(reached, rows.outerSlots(), 1).rewrite(rows);
+    static Plan guarded(Plan rows, List<Expr> reached, List<Expr> earlier) {
+        return reached.isEmpty() ? rows : new Paths(reached, earlier, rows.outerSlots(), 1).rewrite(rows);
     }
 
     @Override
@@ -59,7 +68,9 @@ final class Paths extends PlanMapper {
 
     @Override
     protected Expr one(Expr value) {
-        if (value instanceof Expr.Subquery) {
+        if (slotsOfSubquery(value).anyMatch(settled::contains)) {
+            return value;
+        } else if (value instanceof Expr.Subquery) {
             subqueryDepth++;
             Expr guarded = super.one(value);
             subqueryDepth--;
@@ -75,6 +86,12 @@ final class Paths extends PlanMapper {
         Expr guarded = value.map(this::one);
         branchDepth -= branches;
         return guarded;
+    }
+
+    private static Stream<Slot> slotsOfSubquery(Expr value) {
+        return value instanceof Expr.Subquery subquery
+                ? Stream.concat(subquery.query().slots().stream(), subquery.query().from().slots().stream())
+                : Stream.empty();
     }
 
     private Expr early(Expr value) {

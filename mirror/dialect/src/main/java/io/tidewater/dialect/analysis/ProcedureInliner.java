@@ -20,8 +20,10 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -76,6 +78,7 @@ final class ProcedureInliner {
     private final Procedure body;
     private final DeclaredTypes types;
     private final Map<String, ResultColumn> declared = new HashMap<>();
+    private final Set<String> records = new HashSet<>();
 
     ProcedureInliner(Analysis analysis, Invocation call, Procedure body) {
         this.analysis = analysis;
@@ -119,6 +122,11 @@ final class ProcedureInliner {
             return follow(List.of(body.block()), state, results, end -> results.ending(new Procedure.Leave(), end));
         }
         Procedure.Variable variable = left.getFirst();
+        if (variable.isRecord()) {
+            records.add(variable.name());
+            var unassigned = new NamedValue(variable.name(), Expr.nothing(SqlType.TEXT));
+            return declare(left.subList(1, left.size()), state.with(unassigned), results);
+        }
         var nothing = new Node.Cast(Node.NULL, variable.type());
         if (new DomainCasts(expressions(state)).analyze(nothing).isPresent()) {
             throw refusal("its variable " + variable.name() + " is of a domain");
@@ -172,7 +180,10 @@ final class ProcedureInliner {
 
     private <T> T fetch(Procedure.Fetch fetch, State state, Results<T> results, Function<State, T> rest) {
         Rows rows = analysis.queries.analyze(fetch.query(), scope(state)).known(analysis.functions);
-        if (!fetch.targets().isEmpty()) {
+        if (fetch.targets().size() == 1 && records.contains(fetch.targets().getFirst())) {
+            State next = state.with(found(fetch.query(), state));
+            return fetchRecord(fetch.targets().getFirst(), rows, next, results, rest);
+        } else if (!fetch.targets().isEmpty()) {
             DeclaredTypes.requireCount(rows.columns().size(), fetch.targets().size());
         } else if (rows.values().stream().anyMatch(Paths::canFailAnywhere)) {
             throw refusal("it uses PERFORM for more than FOUND");
@@ -190,6 +201,17 @@ final class ProcedureInliner {
         return fetch.targets().isEmpty() ? results.after(found.value(), result) : result;
     }
 
+    private <T> T fetchRecord(String target, Rows rows, State state, Results<T> results, Function<State, T> rest) {
+        List<Expr> fields = analysis.inliner.firstValues(rows).stream()
+                .map(value -> guarded(value, state))
+                .toList();
+        T result = rest.apply(state.with(new NamedValue(target, Core.row(NamedValue.names(rows.columns()), fields))));
+        for (Expr field : fields.reversed()) {
+            result = results.after(field, result);
+        }
+        return result;
+    }
+
     private NamedValue found(Query query, State state) {
         return new NamedValue(FOUND, guarded(analyze(new Node.Exists(query), state), state));
     }
@@ -201,8 +223,11 @@ final class ProcedureInliner {
             throw new PgException(SqlState.DATATYPE_MISMATCH, "structure of query does not match function result type");
         }
         Input given = analysis.inliner.declared(call, rows).asInput(analysis.functions);
-        return open(
-                new Input(Paths.guarded(given.plan(), state.reached), given.names(), given.order(), given.sequence()));
+        return open(new Input(
+                Paths.guarded(given.plan(), state.reached, computed(state)),
+                given.names(),
+                given.order(),
+                given.sequence()));
     }
 
     /** Only errors in what is known early can be caught, by trying that before the query runs. Any other such error shows. */
@@ -285,7 +310,8 @@ final class ProcedureInliner {
         @Override
         public Expr ending(Step last, State state) {
             return switch (last) {
-                case Procedure.Return(var value) -> guarded(converted(analyze(value, state), type), state);
+                case Procedure.Return(var value) ->
+                    guarded(types.checkedResult(call, 0, converted(analyze(value, state), type)), state);
                 case Procedure.Raise(var error, var message) -> failure(error, message, type);
                 default ->
                     failure(
@@ -391,8 +417,15 @@ final class ProcedureInliner {
         return value;
     }
 
-    private static Expr guarded(Expr value, State state) {
-        return Paths.guarded(value, state.reached);
+    private Expr guarded(Expr value, State state) {
+        return Paths.guarded(value, state.reached, computed(state));
+    }
+
+    private List<Expr> computed(State state) {
+        return Stream.concat(
+                        call.arguments().stream(),
+                        state.variables.values().stream().map(NamedValue::value))
+                .toList();
     }
 
     private ExpressionAnalyzer expressions(State state) {

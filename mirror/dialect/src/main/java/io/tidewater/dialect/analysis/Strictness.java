@@ -22,7 +22,8 @@ final class Strictness {
     }
 
     static Expr of(Functions functions, Invocation call, Expr body) {
-        List<Expr> tests = present(nullable(call).filter(argument -> !isNullWithout(argument, body)));
+        boolean mayRefuseNull = !call.sql().checkedTypes().isEmpty();
+        List<Expr> tests = present(nullable(call).filter(argument -> mayRefuseNull || !isNullWithout(argument, body)));
         if (tests.isEmpty()) {
             return body;
         } else if (nullable(call).anyMatch(Expr::isNull)) {

@@ -165,8 +165,8 @@ final class ViewAnalyzer {
                 .toList();
     }
 
-    /** It only keeps the later columns in their places. */
-    private NamedValue absent(String name) {
+    /** A column that fails whatever reads it, be that a whole row. */
+    NamedValue absent(String name) {
         Expr failure = analysis.functions.call(
                 "#fail",
                 Expr.text(SqlState.FEATURE_NOT_SUPPORTED.code()),

@@ -75,10 +75,14 @@ public final class Pushdown {
      */
     public static List<ScanHints> of(Plan plan, List<Plan.Scan> scans) {
         var pushdown = new Pushdown(plan, scans);
-        plan.walk(pushdown::visit);
-        pushdown.step = plan;
-        plan.commonTables().reversed().forEach(pushdown::unite);
-        pushdown.spread();
+        // Copies of a scan that test different conditions share their slots, so what is found for one would narrow the
+        // others.
+        if (Set.copyOf(pushdown.scans).size() == scans.size()) {
+            plan.walk(pushdown::visit);
+            pushdown.step = plan;
+            plan.commonTables().reversed().forEach(pushdown::unite);
+            pushdown.spread();
+        }
         pushdown.hints.forEach(ScanHints::addFilter);
         return List.copyOf(pushdown.hints);
     }

@@ -15,7 +15,12 @@ public record Procedure(Precedence precedence, List<Variable> variables, Block b
         USE_VARIABLE
     }
 
-    public record Variable(String name, TypeName type, Node initial) {}
+    public record Variable(String name, TypeName type, Node initial) {
+        /** Whether it takes the columns of whatever is selected into it. */
+        public boolean isRecord() {
+            return type.name().equals("record") && type.schema() == null && !type.array() && initial.equals(Node.NULL);
+        }
+    }
 
     public sealed interface Step {}
 

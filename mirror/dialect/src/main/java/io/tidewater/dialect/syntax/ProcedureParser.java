@@ -58,7 +58,7 @@ final class ProcedureParser {
         String type = textBefore(token -> token.isSymbol(";") || assigns(token) || token.isKeyword("default"));
         boolean isPlain = tokensSince(start)
                 .noneMatch(token -> token.isSymbol("%")
-                        || Stream.of("not", "collate", "for", "record").anyMatch(token::isKeyword));
+                        || Stream.of("not", "collate", "for").anyMatch(token::isKeyword));
         if (!isPlain || !(Parser.expression("NULL::" + type) instanceof Node.Cast(Node.Text _, TypeName declared))) {
             throw refusal("it declares " + name + " as " + type);
         }
@@ -133,6 +133,11 @@ final class ProcedureParser {
             in.expectKeywords("end", "if");
             in.expectSymbol(";");
             return choice;
+        } else if (in.acceptKeyword("case")) {
+            Step choice = arms(textBefore(token -> token.isKeyword("when")));
+            in.expectKeywords("end", "case");
+            in.expectSymbol(";");
+            return choice;
         } else if (in.acceptKeywords("return", "query")) {
             return new Procedure.ReturnQuery(Parser.query(restOfStatement()));
         } else if (in.acceptKeyword("return")) {
@@ -153,6 +158,24 @@ final class ProcedureParser {
             return new Procedure.If(condition, then, List.of(choice()));
         }
         return new Procedure.If(condition, then, in.acceptKeyword("else") ? steps() : List.of());
+    }
+
+    /** @param subject what a CASE statement compares, or empty if its arms have conditions */
+    private Step arms(String subject) {
+        in.expectKeyword("when");
+        String test = textBefore(token -> token.isKeyword("then"));
+        Node condition = Parser.expression(subject.isEmpty() ? test : "(%s) IN (%s)".formatted(subject, test));
+        in.expectKeyword("then");
+        List<Step> then = steps();
+        if (in.peekKeyword("when")) {
+            return new Procedure.If(condition, then, List.of(arms(subject)));
+        }
+        return new Procedure.If(
+                condition,
+                then,
+                in.acceptKeyword("else")
+                        ? steps()
+                        : List.of(new Procedure.Raise(SqlState.CASE_NOT_FOUND, "case not found")));
     }
 
     /** The message keeps its placeholders, so it quotes no row. */

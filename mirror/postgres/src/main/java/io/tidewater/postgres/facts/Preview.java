@@ -44,6 +44,7 @@ public final class Preview {
                     new DefaultSettings(database.url()),
                     PolledFact.names(),
                     PolledFact.routines(),
+                    PolledFact.domainTypes(),
                     new UsedCollations(links, Attributes.NONE))) {
                 facts = facts.withTopic(fact.topic(), fact.read(link));
             }

@@ -46,21 +46,26 @@ BEGIN RETURN json_build_object('language', (SELECT lanname FROM pg_language WHER
     'proisstrict', p.proisstrict::text, 'prosecdef', p.prosecdef::text, 'proleakproof', p.proleakproof::text, 'procost', p.procost::text, 'prorows', p.prorows::text));
 END $$;
 
+-- Whether a type is a domain that refuses or rounds some values of its base.
+CREATE OR REPLACE FUNCTION @mirror@.is_checked (declared oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN declared >= 16384 AND EXISTS (SELECT FROM @mirror@.types_under(declared) t
+  WHERE typtype = 'd' AND (typnotnull OR typtypmod >= 0 OR EXISTS (SELECT FROM pg_constraint WHERE contypid = t.oid)));
+END $$;
+
 -- Why a function cannot be called in the mirror, as far as its declaration tells.
 CREATE OR REPLACE FUNCTION @mirror@.function_obstacle (p pg_proc, extension name) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN coalesce('it belongs to the extension ' || extension, CASE WHEN p.prokind = 'a' THEN 'it is an aggregate' END,
   (SELECT 'it is written in ' || lanname FROM pg_language WHERE oid = p.prolang AND lanname <> 'sql' LIMIT 1),
-  (SELECT format('the domain %s has constraints', t.oid::regtype) FROM (
-    SELECT type FROM @mirror@.function_arguments(p) UNION SELECT p.prorettype
-    UNION SELECT atttypid FROM pg_type r JOIN pg_class c ON c.oid = r.typrelid JOIN pg_attribute ON attrelid = c.oid
-    WHERE r.oid = p.prorettype AND relkind = 'c') used, @mirror@.types_under(type) t
-  WHERE type >= 16384 AND typtype = 'd' AND (typnotnull OR typtypmod >= 0 OR EXISTS (SELECT FROM pg_constraint WHERE contypid = t.oid)) LIMIT 1));
+  (SELECT format('the domain %s has constraints', type::regtype) FROM (
+    SELECT atttypid AS type FROM pg_type r JOIN pg_class c ON c.oid = r.typrelid JOIN pg_attribute ON attrelid = c.oid
+    WHERE r.oid = ANY (coalesce(p.proallargtypes, p.proargtypes::oid[]) || p.prorettype) AND relkind = 'c') fields WHERE @mirror@.is_checked(type) LIMIT 1));
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.function_sql (p pg_proc) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   SELECT json_build_object('returns_set', p.proretset, 'strict', p.proisstrict, 'definer', p.prosecdef,
     'settings', (SELECT coalesce(json_object_agg(lower(option_name), option_value), '{}') FROM pg_options_to_table(p.proconfig)),
+    'checked_types', ARRAY(SELECT format_type(used, NULL) FROM unnest(coalesce(p.proallargtypes, p.proargtypes::oid[]) || p.prorettype) used WHERE @mirror@.is_checked(used)),
     'result_name', CASE WHEN count(*) = 1 THEN min(name) ELSE '' END,
     'result', CASE WHEN count(*) <= 1 THEN @mirror@.function_type(p.prorettype) ELSE json_build_object('name', 'record', 'fields', json_agg(
       json_build_object('name', coalesce(nullif(name, ''), 'column' || number), 'type', @mirror@.function_type(type) -> 'name', 'modifier', -1) ORDER BY place)) END)

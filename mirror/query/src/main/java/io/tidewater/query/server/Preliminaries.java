@@ -55,7 +55,7 @@ final class Preliminaries {
 
     static Optional<Preliminaries> of(QueryPlan plan) {
         return Optional.of(plan)
-                .filter(_ -> plan.translation().hidesRows() && plan.isRepeatable())
+                .filter(_ -> plan.translation().hidesRows() && plan.isRepeatableForReader())
                 .map(Preliminaries::new)
                 .filter(found -> found.root.step.isPresent());
     }

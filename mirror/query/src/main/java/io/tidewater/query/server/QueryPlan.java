@@ -41,6 +41,9 @@ final class QueryPlan {
     /** Tables about nodes rather than about data, which are needed most when no read is possible. */
     private static final Set<String> NODE_STATE = Set.of("status", "nodes", "shapes", "statements", "pg_stat_activity");
 
+    private static final Set<String> SOURCE_ROLES =
+            Set.of("tidewater_memberships", "tidewater_source_pg_roles", "tidewater_source_pg_auth_members");
+
     private static final Set<String> LISTING_VIEWS = Set.of(
             "pg_class",
             "pg_namespace",
@@ -228,9 +231,19 @@ final class QueryPlan {
 
     /** Whether the position and the binding decide the answer. A feed also loses its oldest rows with time. */
     boolean isRepeatable() {
-        return !translation.isVolatile()
-                && mirrored.size() == translation.scans().size()
-                && mirrored.stream().noneMatch(Mirrored::feed);
+        return mirrored.size() == translation.scans().size() && hasNoVaryingPart();
+    }
+
+    /** The same for one reader, whose rights also decide what it learns of the source's roles. */
+    boolean isRepeatableForReader() {
+        return hasNoVaryingPart()
+                && translation.scans().stream()
+                        .allMatch(scan -> requestIndex(scan.index()) >= 0
+                                || SOURCE_ROLES.contains(scan.table().name()));
+    }
+
+    private boolean hasNoVaryingPart() {
+        return !translation.isVolatile() && mirrored.stream().noneMatch(Mirrored::feed);
     }
 
     /** Whether running it twice costs little and changes nothing, going by its last run in any session. */

@@ -282,6 +282,8 @@ public final class CatalogRows {
             case "tidewater_closed_schemas" -> new PrivilegeRows(namespace, rights).addClosedSchemas(out);
             case "tidewater_closed_names" -> new PrivilegeRows(namespace, rights).addClosedNames(path, out);
             case "tidewater_memberships" -> new PrivilegeRows(namespace, rights).addMemberships(out);
+            case "tidewater_source_pg_roles" -> new PrivilegeRows(namespace, rights).addSourceRoles(out);
+            case "tidewater_source_pg_auth_members" -> new PrivilegeRows(namespace, rights).addSourceMembers(out);
             case "pg_extension" -> OwnExtension.describe(out);
             case "pg_depend" -> {
                 addOwnObjects(out);

@@ -108,7 +108,7 @@ final class MirroredFunctions {
 
             @Override
             public List<Relation.Bound> inputs(SourceFunction function) {
-                return function.body().orElseThrow().definition().inputs().stream()
+                return MirroredViews.inputsToBind(function.body().orElseThrow().definition()).stream()
                         .map(input -> views.bind(
                                 input,
                                 reason -> FunctionCatalog.refusal(function, reason),

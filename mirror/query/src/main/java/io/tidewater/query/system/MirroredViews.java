@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.RoleCatalogs;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -196,6 +197,14 @@ public final class MirroredViews {
 
     private Relation.Bound bind(SourceView view, SourceView.Input input) {
         return bind(input, reason -> refusal(view, reason), () -> outdated(view));
+    }
+
+    /** What a policy or a function reads, without the catalogs of roles, whose names never change. */
+    static List<SourceView.Input> inputsToBind(SourceView.Definition definition) {
+        return definition.inputs().stream()
+                .filter(input ->
+                        RoleCatalogs.ofSource(input.namespace(), input.name()).isEmpty())
+                .toList();
     }
 
     /** Ties an input of a text that the source has printed to its present names. */

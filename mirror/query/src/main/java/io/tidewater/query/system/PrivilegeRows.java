@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
     private static final long OWNER_OID = 10;
 
+    /** That of {@code pg_database_owner}, whose member no catalog lists. */
+    private static final long DATABASE_OWNER_OID = 6171;
+
     private static final List<String> PREDEFINED_ROLES = Splitter.on(' ')
             .splitToList(
                     "pg_checkpoint pg_database_owner pg_execute_server_program pg_monitor pg_read_all_data pg_read_all_settings pg_read_all_stats pg_read_server_files pg_signal_backend pg_stat_scan_tables pg_write_all_data pg_write_server_files");
@@ -55,6 +58,28 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
                 .with("rolinherit", role.inherits())
                 .with("rolcanlogin", false)
                 .with("rolbypassrls", role.bypassesRowSecurity());
+    }
+
+    void addSourceRoles(SystemRows out) {
+        for (Role role : rights.access().roles()) {
+            out.add()
+                    .with("oid", role.oid())
+                    .with("rolname", role.name())
+                    .with("rolsuper", role.superuser())
+                    .with("rolinherit", role.inherits())
+                    .with("rolcanlogin", role.canLogIn())
+                    .with("rolconnlimit", role.connectionLimit())
+                    .with("rolbypassrls", role.bypassesRowSecurity());
+        }
+    }
+
+    void addSourceMembers(SystemRows out) {
+        for (Role role : rights.access().roles()) {
+            role.memberships().stream()
+                    .filter(membership -> membership.role() != DATABASE_OWNER_OID)
+                    .forEach(membership ->
+                            out.add().with("roleid", membership.role()).with("member", role.oid()));
+        }
     }
 
     /** For each of the source's roles, what the user's is to it. */

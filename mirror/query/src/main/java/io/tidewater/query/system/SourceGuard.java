@@ -202,10 +202,11 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         String text = condition
                 .query()
                 .orElseThrow(() -> refusal.apply(condition.omission().orElseThrow()));
-        List<Relation.Bound> inputs = condition.inputs().stream()
+        List<SourceView.Input> read = MirroredViews.inputsToBind(condition);
+        List<Relation.Bound> inputs = read.stream()
                 .map(input -> namespace.views().bind(input, refusal, () -> Denials.unknown("the new " + what)))
                 .toList();
-        int own = condition.inputs().stream()
+        int own = read.stream()
                 .map(SourceView.Input::oid)
                 .toList()
                 .indexOf(guarded.target().oid().orElseThrow());

@@ -565,6 +565,30 @@ CREATE TABLE pg_catalog.tidewater_closed_schemas (name name);
 
 CREATE TABLE pg_catalog.tidewater_memberships (name name, is_member bool, inherits bool, may_set bool);
 
+-- The source's roles, for its policies. Capture does not record the columns that these lack.
+CREATE TABLE pg_catalog.tidewater_source_pg_roles (
+  rolname name,
+  rolsuper bool,
+  rolinherit bool,
+  rolcanlogin bool,
+  rolconnlimit int4,
+  rolbypassrls bool,
+  oid oid
+);
+
+CREATE TABLE pg_catalog.tidewater_source_pg_auth_members (roleid oid, member oid);
+
+CREATE VIEW pg_catalog.tidewater_source_pg_user AS
+SELECT
+  rolname AS usename,
+  oid AS usesysid,
+  rolsuper AS usesuper,
+  rolbypassrls AS usebypassrls
+FROM
+  pg_catalog.tidewater_source_pg_roles
+WHERE
+  rolcanlogin;
+
 CREATE FUNCTION "#own_user" (text) RETURNS bool RETURN CASE
   WHEN $1 = current_user THEN true
   ELSE "#fail" ('0A000', 'asking for the privileges of another user is not supported') = ''
@@ -698,6 +722,9 @@ CREATE FUNCTION pg_has_role(name, text) RETURNS bool RETURN coalesce(
 CREATE FUNCTION pg_has_role(oid, text) RETURNS bool RETURN pg_has_role(pg_get_userbyid($1), $2);
 
 CREATE FUNCTION pg_has_role(name, name, text) RETURNS bool RETURN "#own_user" ($1)
+AND pg_has_role($2, $3);
+
+CREATE FUNCTION pg_has_role(name, oid, text) RETURNS bool RETURN "#own_user" ($1)
 AND pg_has_role($2, $3);
 
 CREATE FUNCTION has_database_privilege(text, text, text) RETURNS bool RETURN "#own_user" ($1)

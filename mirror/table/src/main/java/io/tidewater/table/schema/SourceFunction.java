@@ -80,6 +80,7 @@ public record SourceFunction(
      * @param resultName that of its only output parameter, or empty
      * @param definer whether it runs as its owner
      * @param settings those that it sets while it runs, by their names in lower case
+     * @param checkedTypes the {@linkplain Declared names} of those of its types that are domains with constraints or a modifier
      */
     public record Sql(
             Type result,
@@ -87,7 +88,12 @@ public record SourceFunction(
             boolean returnsSet,
             boolean strict,
             boolean definer,
-            Map<String, String> settings) {}
+            Map<String, String> settings,
+            List<String> checkedTypes) {
+        public Sql {
+            checkedTypes = requireNonNullElse(checkedTypes, List.of());
+        }
+    }
 
     /**
      * @param quoted whether it is text whose names are looked up at each call. Otherwise they are bound as a view's are.
@@ -97,8 +103,14 @@ public record SourceFunction(
     public record Body(SourceView.Definition definition, boolean quoted, String label, List<String> defaults) {}
 
     /** @param catalog the columns of {@code pg_proc} that name no other object */
-    public record Declaration(
-            String language, Declared result, List<Argument> arguments, Map<String, String> catalog) {}
+    public record Declaration(String language, Declared result, List<Argument> arguments, Map<String, String> catalog) {
+        /** @param modes as in {@code proargmodes} */
+        public List<Argument> argumentsIn(String modes) {
+            return arguments.stream()
+                    .filter(argument -> modes.indexOf(argument.mode()) >= 0)
+                    .toList();
+        }
+    }
 
     /** @param mode as in {@code proargmodes} */
     public record Argument(String name, char mode, Declared type) {}

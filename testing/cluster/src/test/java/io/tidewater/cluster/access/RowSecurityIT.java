@@ -219,6 +219,31 @@ class RowSecurityIT {
                 .anyMatch(line -> line.contains("code = staff.code"));
     }
 
+    /** The owner has the policy's filter written out, since only its EXPLAIN has counts. */
+    @Test
+    void aTenantsRowsAndThePublicOnesAreReadFromSlices() throws SQLException {
+        update(source, """
+                CREATE TABLE papers (id int PRIMARY KEY, shop int, is_public bool);
+                INSERT INTO papers SELECT i, i % 100, i <= 10 FROM generate_series(1, 1000) i""");
+        cluster.awaitPostgres();
+        try (Connection owner = cluster.mirror("live")) {
+            String sql = "SELECT count(*) FROM papers WHERE is_public OR shop = ";
+            for (int shop = 1; shop < 100; shop++) {
+                assertThat(rows(owner, sql + shop)).containsExactly(shop <= 10 ? "19" : "20");
+            }
+            assertThat(rows(owner, "EXPLAIN ANALYZE " + sql + 5)).anyMatch(line -> line.contains("slice"));
+        }
+    }
+
+    /** A copy for a path that is not taken finds no rows, and would narrow the secured table to none. */
+    @ParameterizedTest
+    @ValueSource(strings = {"by_variable_on_paths", "by_ban_on_paths", "by_argument_on_paths"})
+    void aSubqueryThatSeveralPathsReadHasOneScan(String table) {
+        assertThat(essence(ask(pool, SHOPS.getFirst(), "EXPLAIN TABLE forms." + table)))
+                .filteredOn(line -> line.contains("Scan on forms.staff"))
+                .hasSize(1);
+    }
+
     private static Object outcome(Answer answer) {
         return answer instanceof Answer.Failure failure ? failure.sqlState() : essence(answer);
     }

@@ -110,7 +110,7 @@ class FunctionsIT {
             two_steps()          | two_steps    | it has several statements
             factorial_of(3)      | factorial_of | it calls itself
             zoned(now())         | zoned        | it sets timezone
-            checked(1)           | checked      | the domain public.positive has constraints
+            checked(1)           | checked      | the domain public.tally has constraints
             any_org()            | any_org      | volatile
             relations()          | relations    | pg_class
             seven(unnest('{}'::int[])) | seven  | returns a set
@@ -125,6 +125,14 @@ class FunctionsIT {
             """)
     void aFunctionThatCannotBeServedIsRefusedWithItsNameAndTheReason(String call, String name, String reason) {
         assertThat(failure(live, "SELECT " + call)).startsWith("0A000").contains('"' + name + '"', reason);
+    }
+
+    @Test
+    void aFunctionMaySetTheTimeZoneThatTheSessionHas() throws SQLException {
+        try (Connection tokyo = cluster.mirror("live")) {
+            Corpus.execute(tokyo, "SET timezone = 'Asia/Tokyo'");
+            assertThat(rows(tokyo, "SELECT zoned('2026-03-01 23:30-05')")).containsExactly("2026-03-02 13:30:00+09");
+        }
     }
 
     @Test

@@ -38,6 +38,21 @@ CALL forms.add('by_rank', 'f(shop)', '(wanted int) RETURNS bool SECURITY DEFINER
     SELECT rank, tag FROM staff WHERE who = me() AND shop = $1 INTO held, mark;
     RETURN held >= 'clerk' AND mark IS NULL OR held = 'guest';
   END $$);
+CALL forms.add('by_variable_on_paths', $$f(shop, 'clerk')$$, '(wanted int, needed text) RETURNS bool SECURITY DEFINER', $$
+  DECLARE held rank;
+  BEGIN
+    SELECT rank INTO held FROM staff WHERE shop = wanted AND who = me();
+    IF needed = 'guest' THEN RETURN held IS NOT NULL; ELSIF needed = 'clerk' THEN RETURN held >= 'clerk'; ELSE RETURN false; END IF;
+  END $$);
+CALL forms.add('by_ban_on_paths', $$f(shop, 'guest')$$, '(wanted int, needed text) RETURNS bool SECURITY DEFINER', $$
+  DECLARE banned rank;
+  BEGIN
+    SELECT rank INTO banned FROM staff WHERE shop = wanted AND who = me();
+    IF needed = 'guest' THEN RETURN banned IS NULL OR wanted = 1; END IF;
+    RETURN banned IS NULL;
+  END $$);
+CALL forms.add('by_argument_on_paths', 'f(shop, (SELECT min(shop) FROM forms.staff WHERE who = forms.me()))', '(wanted int, banned int) RETURNS bool', $$
+  BEGIN IF me() = '1' THEN RETURN wanted IS DISTINCT FROM banned; END IF; RETURN wanted > coalesce(banned, 0); END $$);
 CALL forms.add('by_found', 'NOT f(shop)', '(shop int) RETURNS bool', $$
   BEGIN PERFORM 1 FROM staff s WHERE s.shop = by_found.shop AND who = me(); RETURN NOT FOUND; END $$);
 CALL forms.add('by_guard', 'f(txt)', '(path text) RETURNS bool SECURITY DEFINER', $$
@@ -88,7 +103,53 @@ CALL forms.add('or_setting', $$forms.me() = 'x' OR EXISTS (SELECT FROM forms.sta
 CALL forms.add('padded_text', $$code = CASE forms.me() WHEN '2' THEN 's2 ' WHEN '9' THEN 's1  9' ELSE 's' || forms.me() END$$);
 CALL forms.add('padded_char', $$code <> ('s' || forms.me() || '     ')::bpchar$$);
 CALL forms.add('padded_join', 'code IN (SELECT code FROM forms.staff WHERE who = forms.me())');
+CALL forms.add('or_flag', $$txt = 'hidden' OR shop = forms.me()::int$$);
 
+CALL forms.add('by_record', 'f(shop)', '(wanted int) RETURNS bool SECURITY DEFINER', $$
+  DECLARE r record;
+  BEGIN
+    SELECT * INTO r FROM staff WHERE who = me() AND shop = wanted;
+    IF NOT FOUND THEN RETURN wanted = 4; END IF;
+    RETURN r.rank > 'guest' AND r IS NOT NULL;
+  END $$);
+CALL forms.add('by_first_record', 'f(shop)', '(wanted int) RETURNS bool', $$
+  DECLARE r record;
+  BEGIN
+    SELECT shop AS mine, tag INTO r FROM staff WHERE who = me() ORDER BY shop DESC;
+    IF r IS NULL THEN RETURN wanted = 4; END IF;
+    RETURN r.mine = wanted OR r.tag IS NULL;
+  END $$);
+CALL forms.add('by_unread_field', 'f(shop)', '(wanted int) RETURNS bool', 'DECLARE r record; BEGIN SELECT must(), 1 AS n INTO r; RETURN wanted = r.n; END');
+CREATE DOMAIN forms.shop_no AS int CHECK (VALUE < 5);
+CALL forms.add('by_domain', 'shop <= f()', '() RETURNS forms.shop_no', 'BEGIN RETURN me(); END');
+CALL forms.add('by_domain_argument', 'f(shop)', '(wanted forms.shop_no) RETURNS bool SECURITY DEFINER', $$
+  BEGIN RETURN EXISTS (SELECT FROM staff WHERE shop = wanted AND who = me()); END $$);
+CALL forms.add('by_case', 'f(shop)', '(wanted int) RETURNS bool', $$
+  BEGIN
+    CASE me()
+      WHEN '1', '2' THEN RETURN wanted = me()::int;
+      WHEN '3' THEN CASE WHEN wanted > 2 THEN RETURN true; ELSE NULL; END CASE;
+    END CASE;
+    RETURN wanted IS NULL;
+  END $$);
+
+CREATE ROLE s1 ROLE alice;
+CREATE ROLE s2 BYPASSRLS ROLE s1;
+CREATE ROLE s3 LOGIN;
+CALL forms.add('by_roles', $$code::text IN (SELECT rolname FROM pg_roles WHERE pg_has_role(current_user, oid, 'member'))$$);
+CALL forms.add('by_attribute', $$shop = 1 OR (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = 's' || forms.me())$$);
+CALL forms.add('by_login', 'EXISTS (SELECT 1 FROM pg_user WHERE usename = code::text AND NOT usesuper)');
+CALL forms.add('by_members', $$EXISTS (SELECT FROM pg_auth_members m JOIN pg_roles r ON r.oid = m.roleid JOIN pg_roles u ON u.oid = m.member
+  WHERE u.rolname = current_user AND r.rolname = code::text)$$);
+CALL forms.add('by_roles_in_helper', 'code::text = ANY (f())', '() RETURNS text[]', $$
+  BEGIN RETURN ARRAY(SELECT rolname::text FROM pg_roles WHERE pg_has_role(oid, 'usage')); END $$);
+
+CALL forms.add('asks_as_owner', 'f()', '() RETURNS bool SECURITY DEFINER', $$BEGIN RETURN pg_has_role('s3', 'member'); END$$, 'pg_has_role');
+CALL forms.add('unrecorded', '(SELECT rolcreatedb FROM pg_roles WHERE rolname = current_user)', refusal => 'rolcreatedb');
+CALL forms.add('whole_role', $$(SELECT to_jsonb(r) ->> 'rolcreatedb' IS NULL FROM pg_roles r WHERE rolname = current_user)$$, refusal => 'pg_roles.*');
+CALL forms.add('all_of_role', 'f()', '() RETURNS bool', $$
+  DECLARE r record; BEGIN SELECT * INTO r FROM pg_roles WHERE rolname = current_user; RETURN r IS NOT NULL; END $$, 'pg_roles.*');
+CALL forms.add('role_is_not_null', '(SELECT r IS NOT NULL FROM pg_roles r WHERE rolname = current_user)', refusal => 'pg_roles.*');
 CALL forms.add('loops', 'f()', '() RETURNS bool', 'BEGIN LOOP RETURN true; END LOOP; END', 'it runs LOOP');
 CALL forms.add('catches', 'f(txt)', '(t text) RETURNS bool', 'BEGIN RETURN t::int = 1; EXCEPTION WHEN OTHERS THEN RETURN false; END', 'depend on rows');
 CALL forms.add('ambiguous', 'f(shop)', '(shop int) RETURNS bool', 'BEGIN RETURN EXISTS (SELECT FROM staff WHERE shop = shop); END', 'is ambiguous');

@@ -86,3 +86,14 @@ SELECT t.id, o, (SELECT min(n) FROM orgs_from(t.org) n) FROM trips t LEFT JOIN o
 SELECT (SELECT * FROM orgs_from(1) LIMIT 1), ARRAY(SELECT orgs_from(2))
 SELECT org_name(org), count(*) FROM trips GROUP BY ROLLUP (org_name(org)) ORDER BY 1, 2
 SELECT id, sum(trip_count(org)) OVER (PARTITION BY org_name(org) ORDER BY id) FROM trips ORDER BY id
+SELECT less_two(), less_two(NULL), less_two(7), no_price()
+SELECT less_two(0)
+SELECT less_two(2)
+SELECT sum(less_two(id + 2)), taxed(sum(id) / 7.0), sum(taxed(id / 7.0)) FROM orgs
+SELECT less_two(id) FROM orgs
+SELECT taxed(NULL)
+SELECT priced(NULL), priced(1.239)
+SELECT taxed(9999)
+SELECT * FROM signed('ab  ', 2) ORDER BY 2
+SELECT * FROM signed('abc', 2)
+SELECT * FROM signed('ab', 3)

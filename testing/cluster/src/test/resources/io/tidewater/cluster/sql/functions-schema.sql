@@ -102,7 +102,16 @@ CREATE FUNCTION writes() RETURNS int LANGUAGE sql AS 'DELETE FROM trips WHERE fa
 CREATE FUNCTION two_steps() RETURNS int LANGUAGE sql BEGIN ATOMIC SELECT 1; SELECT 2; END;
 CREATE FUNCTION factorial_of(n int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN n > 1 THEN n * factorial_of(n - 1) ELSE 1 END';
 CREATE FUNCTION zoned(t timestamptz) RETURNS text LANGUAGE sql SET timezone = 'Asia/Tokyo' RETURN t::text;
-CREATE FUNCTION checked(n positive) RETURNS int RETURN n;
+CREATE DOMAIN tally AS int CHECK (VALUE >= 0);
+CREATE TYPE counted AS (n tally);
+CREATE FUNCTION checked(n int) RETURNS counted LANGUAGE sql AS 'SELECT n';
+CREATE DOMAIN price AS numeric(6, 2) NOT NULL;
+CREATE DOMAIN initials AS varchar(2);
+CREATE FUNCTION less_two(n positive = 3) RETURNS positive LANGUAGE sql AS 'SELECT n - 2';
+CREATE FUNCTION taxed(p price) RETURNS price LANGUAGE sql AS 'SELECT p * 1.175';
+CREATE FUNCTION priced(n numeric) RETURNS price LANGUAGE sql STRICT AS 'SELECT n';
+CREATE FUNCTION no_price() RETURNS price LANGUAGE sql AS 'SELECT 1 WHERE false';
+CREATE FUNCTION signed(who initials, n int) RETURNS TABLE (whom text, p price) LANGUAGE sql AS 'SELECT who, nullif(i, 3) / 3.0 FROM generate_series(1, n) i';
 CREATE FUNCTION any_org() RETURNS int LANGUAGE sql AS 'SELECT id FROM orgs ORDER BY random()';
 CREATE FUNCTION relations() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM pg_class';
 CREATE FUNCTION sets() RETURNS text LANGUAGE sql AS $$ SELECT set_config('a.b', 'c', false) $$;
