@@ -95,9 +95,11 @@ None of these runs found a difference or a violation.
 | d45a50b4 | 15 | 60901 | 1,800 | 49 | 1,864 | 13,543 | 416 | 2 |
 | d45a50b4 | 18 | 60902 | 1,800 | 39 | 1,091 | 5,244 | 231 | 21 |
 | With the change below | 15 | 60903 | 1,800 | 39 | 938 | 6,227 | 51 | 3 |
+| The same | 18 | 60904 | 1,440 | 33 | 1,270 | 7,499 | 84 | 8 |
 
 Part of the wait was ours. Each first delete from a table without a key made capture resume, which started all small copies over. One copy lost to 72 resumes, and the 99th percentile to 30.
 Now, while a copy that has already lost to one is unfinished, such tables are held instead. In the first quarter of an hour of two runs, the worst lost to 8 and the 99th percentile to 6. A table that is itself being copied cannot be held, and still takes a resume.
 Recorded clients with that change held for 180 s each, with seed 60905 on 18 and 60906 on 15. Neither drew a failover. A tester (a model) tried it beside a locked copy, with kills, and found no wrong read or missing entry of a feed.
 
-In 60903, PostgreSQL 15.18 twice failed to decode a commit, with `unexpected duplicate for tablespace 0, relfilenode …`. Capture [copied all tables again](bugs/s2-undecodable-commit.md). We did not find the cause.
+Twice in 60903 and once in 60904, PostgreSQL failed to decode a commit, with `unexpected duplicate for tablespace 0, relfilenode …`. Capture [copied all tables again](bugs/s2-undecodable-commit.md). Seven of the late tables of 60904 came together, and two of those found the whole mirror standing still, perhaps during that copy.
+We did not find the cause. **It showed only with the change,** which lets senders live longer between resumes.
