@@ -105,6 +105,19 @@ That is 1.12 times on average and 1.24 in the last step, against a target of 1.2
 
 **Other data,** at 1M rows and 200 queries a second. All 618 checked answers of `helpdesk` with seed 2 were right, and all 2,033 of `--tenants 1000 --seed 3`. Their p99 was 0.5 to 4.3 s, and neither has been timed on a quiet machine at this commit.
 
+## Five panels at `b8204e1e`
+
+`tidewater bench --start-rows 3M --warm-up 40s --duration 20s` on 32 cores, in turn with release 0.4.0. All 2,400 checked answers were right.
+
+| build | dashboard p99, ms | commit p99, ms | query cores | seconds that its cores waited for the host |
+|---|---|---|---|---|
+| 0.4.0 | 46.2 | 724, which misses a gate | 3.47 | 158 |
+| `b8204e1e` | 8.4 | 33.9 | 2.82 | 13 |
+| 0.4.0 | 7.9 | 29.7 | 2.69 | 9 |
+| `b8204e1e` | 8.9 | 33.1 | 2.75 | 2 |
+
+The host disturbed the first. One quiet run of 0.4.0 cannot tell whether its lead of under a millisecond is real.
+
 ## Memberships
 
 On a third schema, with three users for each tenant, the table of memberships was taken for a parent. Tables were then stored by user, and some twice.
