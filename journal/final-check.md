@@ -27,7 +27,7 @@ The guide's host names were addresses of that one container, so TLS was on. The 
 | With an exclusion, `postgres install` refuses after a major upgrade until `source.revision` is raised. | The guide has that step. |
 | The guides said that the mirror answers throughout a new copy, though reads under the source's privileges stop after a minute. The reference said that sums of floats are never maintained. | Corrected. |
 | `scripts/test quick`, pinned to 8 of the busy cores, failed in `TransportTest`: a wiped member had not caught up through a snapshot of 256 MB after 60 s. The five modules that depend on it were then skipped, and all others passed. | Open. The load is the likely cause, but that was not shown. |
-| `ArchiveIT` failed in one of three runs, because the source changed its leader while the demo loaded its tables. | Open, and among the known issues. |
+| `ArchiveIT` failed in one of three runs, because the source changed its leader while the demo loaded its tables. | Each step of the load is tried again. |
 
 Not tried: separate machines, AWS, and adding or removing a node.
 

@@ -1,5 +1,6 @@
 package io.tidewater.bench.kestrel;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.base.Environment;
 import io.tidewater.bench.Cluster;
 import io.tidewater.bench.Sql;
@@ -9,14 +10,17 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Creates Kestrel's tables and gives them their history: with {@code COPY}, each shipment whole in one transaction, or as files. */
 public final class Loader {
     private static final int SHIPMENTS_PER_TRANSACTION = 1000;
     private static final int SHIPMENTS_PER_POSITION = 100_000;
     private static final int MAX_ATTEMPTS = 100;
+    private static final Set<String> DUPLICATES = Set.of("23505", "42P07");
+    private static final Set<String> PASSING = Set.of("53000", "25006", "40001", "40003");
+
     /** Loaders mostly wait for the source, which may be on another machine. */
     private static final int LOADERS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 10);
 
@@ -25,23 +29,19 @@ public final class Loader {
     /** Returns a position that holds the whole load. */
     public static long load(Cluster cluster, Workload workload, Facts facts) throws SQLException {
         long start = Micros.now();
-        try (Connection source = cluster.source()) {
-            for (String table : KestrelSchema.otherTables(workload)) {
-                Sql.run(source, table);
-            }
-            createShipmentTables(source, facts);
-            int customersLoaded = 0;
-            if (workload.isLivedIn()) {
-                customersLoaded = publishHistory(cluster, facts);
-            } else {
-                copyHistory(cluster, workload, facts);
-            }
-            loadCustomers(source, facts, customersLoaded, Facts.CUSTOMERS);
-            System.out.printf("Loaded %,d shipments in %.1f s.%n", facts.startShipments(), Micros.secondsSince(start));
-            return cluster.hasBuiltInSource()
-                    ? Sql.number(source, Writer.positionQuery(true))
-                    : positionOfCustomers(cluster);
+        for (String table :
+                Iterables.concat(KestrelSchema.otherTables(workload), KestrelSchema.shipmentTables(facts))) {
+            once(cluster, source -> Sql.run(source, table));
         }
+        int customersLoaded = 0;
+        if (workload.isLivedIn()) {
+            customersLoaded = publishHistory(cluster, facts);
+        } else {
+            copyHistory(cluster, workload, facts);
+        }
+        loadCustomers(cluster, facts, customersLoaded, Facts.CUSTOMERS);
+        System.out.printf("Loaded %,d shipments in %.1f s.%n", facts.startShipments(), Micros.secondsSince(start));
+        return positionWithCustomers(cluster, Facts.CUSTOMERS);
     }
 
     public static void createShipmentTables(Connection source, Facts facts) throws SQLException {
@@ -66,17 +66,13 @@ public final class Loader {
      */
     private static int publishHistory(Cluster cluster, Facts facts) throws SQLException {
         int commits = 100 + facts.startShipments() / SHIPMENTS_PER_POSITION;
-        var position = new AtomicLong();
         Threads.start("loader", LOADERS, loader -> {
-                    try (Connection source = cluster.source()) {
-                        for (int customer = loader; customer < commits; customer += LOADERS) {
-                            loadCustomers(source, facts, customer, customer + 1);
-                        }
-                        position.accumulateAndGet(Sql.number(source, Writer.positionQuery(true)), Math::max);
+                    for (int customer = loader; customer < commits; customer += LOADERS) {
+                        loadCustomers(cluster, facts, customer, customer + 1);
                     }
                 })
                 .join();
-        cluster.awaitApplied(position.get());
+        cluster.awaitApplied(positionWithCustomers(cluster, commits));
         cluster.publishHistory();
         return commits;
     }
@@ -93,19 +89,18 @@ public final class Loader {
         }
     }
 
-    private static void loadCustomers(Connection source, Facts facts, int from, int to) throws SQLException {
+    private static void loadCustomers(Cluster cluster, Facts facts, int from, int to) throws SQLException {
         var customers = new CopyText("customers");
         for (int customer = from; customer < to; customer++) {
             KestrelSchema.customer(customers, facts, customer);
         }
-        source.setAutoCommit(false);
-        commit(source, List.of(customers));
+        commit(cluster, List.of(customers));
     }
 
-    private static long positionOfCustomers(Cluster cluster) throws SQLException {
+    private static long positionWithCustomers(Cluster cluster, int count) throws SQLException {
         try (Connection live = cluster.mirror("live")) {
             while (Sql.number(live, "SELECT count(*) FROM tidewater.tables WHERE name = 'customers'") == 0
-                    || Sql.number(live, "SELECT count(*) FROM customers") == 0) {
+                    || Sql.number(live, "SELECT count(*) FROM customers") < count) {
                 Environment.SYSTEM.sleep(Duration.ofMillis(200));
             }
             return Sql.position(live);
@@ -113,39 +108,49 @@ public final class Loader {
     }
 
     private static void loadShipments(Cluster cluster, Facts facts, AtomicInteger next) throws SQLException {
-        try (Connection source = cluster.source()) {
-            source.setAutoCommit(false);
-            var shipments = new CopyText("shipments");
-            var lineItems = new CopyText("line_items");
-            var invoices = new CopyText("invoices");
-            for (int first = next.getAndAdd(SHIPMENTS_PER_TRANSACTION);
-                    first < facts.startShipments();
-                    first = next.getAndAdd(SHIPMENTS_PER_TRANSACTION)) {
-                for (int shipment = first;
-                        shipment < Math.min(first + SHIPMENTS_PER_TRANSACTION, facts.startShipments());
-                        shipment++) {
-                    KestrelSchema.booking(shipments, lineItems, invoices, facts, facts.asBooked(shipment));
-                }
-                commit(source, List.of(shipments, lineItems, invoices));
+        var shipments = new CopyText("shipments");
+        var lineItems = new CopyText("line_items");
+        var invoices = new CopyText("invoices");
+        for (int first = next.getAndAdd(SHIPMENTS_PER_TRANSACTION);
+                first < facts.startShipments();
+                first = next.getAndAdd(SHIPMENTS_PER_TRANSACTION)) {
+            for (int shipment = first;
+                    shipment < Math.min(first + SHIPMENTS_PER_TRANSACTION, facts.startShipments());
+                    shipment++) {
+                KestrelSchema.booking(shipments, lineItems, invoices, facts, facts.asBooked(shipment));
             }
+            commit(cluster, List.of(shipments, lineItems, invoices));
         }
     }
 
-    /** Waits and tries again while the source is at its retention bound. */
-    private static void commit(Connection source, List<CopyText> tables) throws SQLException {
+    private static void commit(Cluster cluster, List<CopyText> tables) throws SQLException {
+        once(cluster, source -> {
+            source.setAutoCommit(false);
+            for (CopyText table : tables) {
+                table.sendTo(source);
+            }
+            source.commit();
+        });
+        tables.forEach(CopyText::clear);
+    }
+
+    private interface Transaction {
+        void run(Connection source) throws SQLException;
+    }
+
+    /** Tries again while the source is at its bound or changes its leader. A duplicate then shows that an earlier try committed. */
+    private static void once(Cluster cluster, Transaction transaction) throws SQLException {
         for (int attempt = 1; ; attempt++) {
-            try {
-                for (CopyText table : tables) {
-                    table.sendTo(source);
-                }
-                source.commit();
-                tables.forEach(CopyText::clear);
+            try (Connection source = cluster.source()) {
+                transaction.run(source);
                 return;
             } catch (SQLException e) {
-                if (!"53000".equals(e.getSQLState()) || attempt == MAX_ATTEMPTS) {
+                String state = String.valueOf(e.getSQLState());
+                if (attempt > 1 && DUPLICATES.contains(state)) {
+                    return;
+                } else if (attempt == MAX_ATTEMPTS || !(PASSING.contains(state) || Sql.isTheNodesFault(state))) {
                     throw e;
                 }
-                source.rollback();
                 Environment.SYSTEM.sleep(
                         Duration.ofMillis(Environment.SYSTEM.random().nextInt(1000)));
             }
