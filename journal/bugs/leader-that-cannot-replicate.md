@@ -21,3 +21,6 @@ That change let one follower that awaited a snapshot keep such a leader in place
 **A new tester (a model) tried the code at `8cc60f23`.** With three ways of losing the source leader's packets, another led and commits resumed in 11 to 12 s; with one follower dead and the other choked or paused, 2 to 3 s after the fault ended. None of 13,833 confirmed commits was lost or doubled. The same faults on the store lost none of 59,030, but the same member led after each, so its stepping down was not shown. Five voters and snapshots were not tried.
 
 **A new tester (a model) tried `8d98e9e4`.** Only read; saw no fault. No existing test changed.
+
+**It often won again.** The first test failed once in a full run at `6cbd1e8f`, which left no log. In 72 runs with logs, the member that stepped down won the next election in about half, and up to five times in a row. That is the likely cause.
+It now asks the follower with the longest log to stand at once, and in 72 more runs it never won again. The test is unchanged. Ratis refuses that call if the follower has no entry of the current term, so the election is then left to chance as before.

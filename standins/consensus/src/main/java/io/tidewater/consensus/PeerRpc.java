@@ -15,6 +15,8 @@ enum PeerRpc {
     VOUCH,
     /** Returns the member's {@link Standing}. */
     STANDING,
+    /** Has the member stand for election at once. Takes a {@link Succession.Nomination}. */
+    STAND,
     /** Succeeds if the member's {@link StateMachine#probe} does. */
     PROBE,
     COMMAND,

@@ -19,6 +19,7 @@ final class PeerService {
     private final MachineAdapter adapter;
     private final Supplier<PeerStatus> status;
     private final Supplier<Standing> standing;
+    private final Supplier<Succession> succession;
     private final Recall recall;
 
     PeerService(
@@ -26,7 +27,9 @@ final class PeerService {
             MachineAdapter adapter,
             Supplier<PeerStatus> status,
             Supplier<Standing> standing,
+            Supplier<Succession> succession,
             Recall recall) {
+        this.succession = succession;
         this.recall = recall;
         this.standing = standing;
         this.machine = machine;
@@ -65,6 +68,10 @@ final class PeerService {
         return switch (rpc) {
             case STATUS -> CompletableFuture.completedFuture(Json.bytes(status.get()));
             case STANDING -> CompletableFuture.completedFuture(Json.bytes(standing.get()));
+            case STAND -> {
+                succession.get().accept(Json.parse(request, Succession.Nomination.class));
+                yield CompletableFuture.completedFuture(new byte[0]);
+            }
             case PROBE -> machine.probe().thenApply(_ -> new byte[0]);
             case VOUCH -> leadership().vouch().thenApply(Json::bytes);
             case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);

@@ -100,7 +100,12 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), true));
         var service = new PeerService(
-                        machine, adapter, this::status, this::standing, new Recall(config, peers, this::recall))
+                        machine,
+                        adapter,
+                        this::status,
+                        this::standing,
+                        this::succession,
+                        new Recall(config, peers, this::recall))
                 .definition(config.group());
         var gate = new AdmissionGate(PeerRpc.service(config.group()), admission);
         GrpcConfigKeys.Server.setServicesCustomizer(

@@ -1,9 +1,10 @@
 package io.tidewater.consensus;
 
+import io.tidewater.base.Json;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +50,7 @@ final class Succession {
     static final int STEPS_WITHOUT_DELIVERY = 320;
 
     /**
-     * A member that has stepped down has the longest log, and wins about one in three of the elections that follow. It then waits
+     * A member that has stepped down has the longest log, and often wins again if its nominee cannot stand. It then waits
      * only this fraction of the time, except once in so many, lest followers that are merely slow never get enough.
      */
     private static final int HASTE = 4;
@@ -61,6 +62,9 @@ final class Succession {
                             member.getValue().status().log())
             .thenComparing(member -> member.getValue().caughtUp())
             .thenComparing(member -> member.getKey().name());
+
+    /** From a leader that has just stepped down, to a follower with this log. */
+    record Nomination(String leader, LogPosition log) {}
 
     private final GroupConfig config;
     private final PeerChannels peers;
@@ -145,17 +149,36 @@ final class Succession {
 
     /** No follower has this member's whole log, so none can be handed the lead. Those that answer should be enough to commit. */
     private void stepDown() throws IOException {
-        Collection<Standing> followers = ask(_ -> true, Standing::hasRoom).values();
+        Map<NodeSpec, Standing> followers = ask(_ -> true, Standing::hasRoom);
         // One that lacks more awaits a snapshot, whose transfer an election would cut short. That is worth it only if
         // the others are a majority.
         long needed = division.getRaftLog().getStartIndex() - 1;
-        long ready = followers.stream()
+        long ready = followers.values().stream()
                 .filter(peer -> peer.status().log().index() >= needed)
                 .count();
         if (ready >= config.majority() || (ready == followers.size() && ready >= Math.max(1, config.majority() - 1))) {
             LOG.warn("This member's entries do not reach its followers, so it steps down");
             stepDownsWithoutDelivery++;
             transfer(null);
+            if (ready >= config.majority()) {
+                nominate(Collections.max(followers.entrySet(), BY_LOG));
+            }
+        }
+    }
+
+    private void nominate(Map.Entry<NodeSpec, Standing> follower) {
+        var nomination = new Nomination(
+                config.self().name(), follower.getValue().status().log());
+        var _ = peers.call(
+                follower.getKey(), PeerRpc.STAND, Json.bytes(nomination), Duration.ofMillis(TRANSFER_MILLIS));
+    }
+
+    void accept(Nomination nomination) throws IOException {
+        for (NodeSpec leader : config.others()) {
+            if (leader.name().equals(nomination.leader())) {
+                stoodEarly = true;
+                stand(leader, nomination.log());
+            }
         }
     }
 

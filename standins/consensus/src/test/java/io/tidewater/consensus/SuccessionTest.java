@@ -72,6 +72,28 @@ class SuccessionTest {
         }
     }
 
+    /** Otherwise it would win nearly half of the elections itself. */
+    @Test
+    void aLeaderThatStepsDownHasAFollowerStandAtOnce() throws IOException {
+        try (var partitions = new Partitions();
+                var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(5);
+
+            // On a busy machine the lead may move by itself.
+            until("a follower stands early", () -> {
+                group.running()
+                        .forEach(member -> group.replicas[member].leadership().ifPresent(leadership -> {
+                            partitions.loseEntriesFrom(group.name(member));
+                            var _ = leadership.append(TestGroup.entry("stuck"));
+                        }));
+                return group.running()
+                        .anyMatch(member ->
+                                group.replicas[member].run().succession().hasStoodEarly());
+            });
+        }
+    }
+
     /** The silent one may be cut off from this member alone. */
     @Test
     void itStepsDownBesideAFollowerThatItCannotAsk() throws IOException {
