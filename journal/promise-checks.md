@@ -599,3 +599,23 @@ The earlier changes to the recorders had not been kept, so these were made again
 | **Broken** | B4, after a restart of the whole store on an overloaded machine |
 | In part | B7, D31: pending rows. B8: 120,000 rows. B10: answers. D6 to D9, D115: recovery, not times. D15, D100: which reads get `72000`. D39: no restore. D93 to D95, D120: the recorder's policies. D101: one skip. D112, D113: answers, not waits. D117: the owner's reads. D119: the restriction. D121: not Iceberg or ordinary grants. |
 | Not checked | B9, B11, B12, D111, D114, D122 to D125, upgrades, and the other D rows |
+
+### After the last fixes, at `cb7a3a11`
+
+Seven runs were made once, up to four at a time, at a load of up to 137. Six held. **One has no verdict.**
+
+| checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|
+| `chaos` | 90809120 | 12 | 14,609 | 18,453 | Held. |
+| `built-in`, four query nodes that divide tenants | 90809121 | 9 | 46,726 | 64,955 | Held. |
+| `tenants` on 18 | 90809122 | 13 | 8,787 | 45,235 | Held. |
+| `tenants` on 15 | 90809123 | | | 69,186 | **Unfinished.** It was recorded, but the time limit ended its checker after 150 s. Its answers were not judged. |
+| `postgres` on 18 | 90809124 | 9 | 6,432 | 4,383, and 39 feeds | Held. |
+| `shortcuts` on 15, `query.java_rows = 0` | 90809125 | Kills of capture and apply | | 2,629 | Held. Its counts of key lookups were negative, which was not traced. |
+| `bench failure` | 90809126 | 16 | 200 a second | 867 checked | Passed every gate. |
+
+The workloads were lighter than the recorders' defaults: `built-in` had 300 commits a second for 150 s instead of 800 for 180 s, and `postgres` a scale of 0.5 instead of 1.
+A reviewer found that both of the replaced rules were really wrong, and asked for two stricter checks. Each held on the new record and three earlier ones, and found a planted fault.
+
+- **Unshifted positions never go back,** judged in `postgres` by the ledger's length. No run of `postgres` had a shifted position, so its rule for them is untried. Two of `tenants` had: 9064100 and 90809122, with three skips, across which no unshifted position fell.
+- **An early `72000` needs a name given away by the session's next position.** All 35 in the new run had that, and 85 earlier ones. Two had no next read, and were bounded by later reads of other sessions. Only earlier runs paused `applied`.
