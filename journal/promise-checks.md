@@ -602,14 +602,14 @@ The earlier changes to the recorders had not been kept, so these were made again
 
 ### After the last fixes, at `cb7a3a11`
 
-Seven runs were made once, up to four at a time, at a load of up to 137. Six held. **One has no verdict.**
+Seven runs were made once, up to four at a time, at a load of up to 137. All held.
 
 | checker | seed | faults | commits | answers | result |
 |---|---|---|---|---|---|
 | `chaos` | 90809120 | 12 | 14,609 | 18,453 | Held. |
 | `built-in`, four query nodes that divide tenants | 90809121 | 9 | 46,726 | 64,955 | Held. |
 | `tenants` on 18 | 90809122 | 13 | 8,787 | 45,235 | Held. |
-| `tenants` on 15 | 90809123 | | | 69,186 | **Unfinished.** It was recorded, but the time limit ended its checker after 150 s. Its answers were not judged. |
+| `tenants` on 15 | 90809123 | 17 | 10,959 | 69,186 | Held. A time limit ended its checker, so the same record was judged afterwards. |
 | `postgres` on 18 | 90809124 | 9 | 6,432 | 4,383, and 39 feeds | Held. |
 | `shortcuts` on 15, `query.java_rows = 0` | 90809125 | Kills of capture and apply | | 2,629 | Held. Its counts of key lookups were negative, which was not traced. |
 | `bench failure` | 90809126 | 16 | 200 a second | 867 checked | Passed every gate. |
