@@ -2,6 +2,7 @@ package io.tidewater.pgsql.settings;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,22 +10,33 @@ import org.jspecify.annotations.Nullable;
  * nothing is derived from them, so they are kept apart from the rest.
  *
  * @param lasting the same without SET LOCAL
+ * @param givenRole what the given name of a role stood for when it was set
  */
-record CustomValues(Map<String, String> given, Map<String, String> lasting) {
-    static final CustomValues NONE = new CustomValues(Map.of(), Map.of());
+record CustomValues(
+        Map<String, String> given,
+        Map<String, String> lasting,
+        Optional<RoleIdentity> givenRole,
+        Optional<RoleIdentity> lastingRole) {
+    static final CustomValues NONE = new CustomValues(Map.of(), Map.of(), Optional.empty(), Optional.empty());
 
     /** @param value null for the default */
     CustomValues with(String key, @Nullable String value, boolean local) {
-        return new CustomValues(with(given, key, value), local ? lasting : with(lasting, key, value));
+        return new CustomValues(
+                with(given, key, value), local ? lasting : with(lasting, key, value), givenRole, lastingRole);
+    }
+
+    CustomValues withRole(Optional<RoleIdentity> role, boolean local) {
+        return new CustomValues(given, lasting, role, local ? lastingRole : role);
     }
 
     /** With one setting left as it is, and all others reset. */
     CustomValues only(String key) {
-        return new CustomValues(with(Map.of(), key, given.get(key)), with(Map.of(), key, lasting.get(key)));
+        return new CustomValues(
+                with(Map.of(), key, given.get(key)), with(Map.of(), key, lasting.get(key)), givenRole, lastingRole);
     }
 
     CustomValues committed() {
-        return new CustomValues(lasting, lasting);
+        return new CustomValues(lasting, lasting, lastingRole, lastingRole);
     }
 
     private static Map<String, String> with(Map<String, String> values, String key, @Nullable String value) {

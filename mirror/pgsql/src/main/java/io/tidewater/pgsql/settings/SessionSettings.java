@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -67,7 +67,7 @@ public final class SessionSettings {
     /** The application's own settings that have ever been set. As in PostgreSQL, each is empty once it is reset. */
     private final Set<String> customKeys = new HashSet<>();
 
-    private Consumer<String> roleCheck = _ -> {
+    private Function<String, Optional<RoleIdentity>> roleCheck = _ -> {
         throw PgException.unsupported("SET ROLE");
     };
 
@@ -231,8 +231,13 @@ public final class SessionSettings {
                 .toList();
     }
 
-    /** @param check throws unless the session may take the role of a name */
-    public void checkRolesWith(Consumer<String> check) {
+    /** What the name that SET has given to the role stood for then. */
+    public Optional<RoleIdentity> takenRole() {
+        return custom.givenRole();
+    }
+
+    /** @param check finds the role of a name, and throws unless the session may take it */
+    public void checkRolesWith(Function<String, Optional<RoleIdentity>> check) {
         roleCheck = check;
     }
 
@@ -302,7 +307,10 @@ public final class SessionSettings {
     private void setCustom(String name, @Nullable String value, boolean local) {
         String key = key(name);
         if (key.equals(ROLE)) {
-            Optional.ofNullable(value).filter(role -> !role.equals(NO_ROLE)).ifPresent(roleCheck);
+            Optional<RoleIdentity> taken = Optional.ofNullable(value)
+                    .filter(role -> !role.equals(NO_ROLE))
+                    .flatMap(roleCheck);
+            custom = custom.withRole(taken, local);
         } else if (!customKeys.contains(key)) {
             if (!CUSTOM_NAME.matcher(name).matches()) {
                 throw new PgException(SqlState.INVALID_NAME, "invalid configuration parameter name \"" + name + "\"");

@@ -65,6 +65,7 @@ final class CompanionRows implements CursorRows {
 
     @Override
     public boolean skip() {
+        asker.checkFetch();
         return outcome.rows().skip();
     }
 

@@ -30,7 +30,6 @@ final class PreparedQuery {
     private final String query;
     private final long transaction;
     private final Parameters described;
-    private final boolean readsOnlyNodeState;
 
     private List<Field> fields;
     private Reading reading;
@@ -46,8 +45,6 @@ final class PreparedQuery {
         this.transaction = transaction;
         parameterOids = oids(declaredTypes);
         described = describe(declaredTypes, parameters(reading.translated()));
-        readsOnlyNodeState = plan.readsOnlyNodeState();
-
         fields = plan.fields();
     }
 
@@ -146,8 +143,9 @@ final class PreparedQuery {
         return reading.translated().isBrief();
     }
 
+    /** As its text was last read. A run may read it otherwise. */
     boolean readsOnlyNodeState() {
-        return readsOnlyNodeState;
+        return reading.translated().plan().readsOnlyNodeState();
     }
 
     /** As of its last run. The protocol layer refuses a result that differs from what the client was told. */

@@ -211,6 +211,13 @@ final class QueryPlan {
         return mirrored.equals(other.mirrored);
     }
 
+    /** Those that it scans. */
+    Stream<Relation.Table> systemTables() {
+        return translation.scans().stream()
+                .filter(scan -> requestIndex(scan.index()) < 0)
+                .map(ScanPlan::table);
+    }
+
     boolean readsOwnView() {
         return Iterables.any(translation.guarded(), Relation.OwnView.class::isInstance);
     }

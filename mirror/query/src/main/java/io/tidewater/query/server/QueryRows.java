@@ -6,6 +6,8 @@ import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.activity.StatementRun;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,25 +49,24 @@ record QueryRows(
 
     @Override
     public boolean skip() {
-        return rows.skip();
+        return release(rows::skip);
     }
 
     @Override
     public boolean next(RowWriter row) {
-        try {
-            checkStyle.run();
-            return rows.next(row);
-        } catch (RuntimeException e) {
-            run.failed(e);
-            throw e;
-        }
+        return release(() -> rows.next(row));
     }
 
     @Override
     public Result.@Nullable Run detach(long limit) {
+        return release(() -> Optional.ofNullable(rows.detach(limit))).orElse(null);
+    }
+
+    /** The one way by which rows, or word of them, leave. */
+    private <T> T release(Supplier<T> taking) {
         try {
             checkStyle.run();
-            return rows.detach(limit);
+            return taking.get();
         } catch (RuntimeException e) {
             run.failed(e);
             throw e;

@@ -31,6 +31,7 @@ import io.tidewater.query.activity.StatementRun;
 import io.tidewater.query.server.PreparedQuery.Reading;
 import io.tidewater.query.server.SessionConventions.Meaning;
 import io.tidewater.query.server.Translations.Translated;
+import io.tidewater.query.system.PrivilegeRows;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.SourceIdentifiers;
@@ -55,6 +56,15 @@ import org.jspecify.annotations.Nullable;
 /** Takes one session's queries through their steps: find the position, translate, check grants, bind and compute. */
 final class QueryRunner implements AutoCloseable {
     private static final int BYTES_PER_ARRAY_CHARACTER = 48;
+
+    /** The names in a query about nodes have come to mean tables. */
+    private static final class NeedsPosition extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NeedsPosition() {
+            super(null, null, false, false);
+        }
+    }
 
     private record Context(Meaning meaning, RelationNamespace namespace, Translator.Request blank) {}
 
@@ -309,6 +319,9 @@ final class QueryRunner implements AutoCloseable {
             }
             Translated translated = current(enter(Optional.ofNullable(snapshot).or(reads::likely)), query);
             QueryPlan plan = translated.plan();
+            if (snapshot == null && !plan.readsOnlyNodeState()) {
+                throw new NeedsPosition();
+            }
             IntFunction<@Nullable String> values = translated.values(parameters);
             var scope = new StatementScope(
                     shared,
@@ -349,15 +362,7 @@ final class QueryRunner implements AutoCloseable {
         long workedBefore = running.workNanos();
         try {
             admitArrays(parameters);
-            if (!query.readsOnlyNodeState() && rights.dependOnSource()) {
-                reads.catchUpWithLive();
-            }
-            catchUpWithViews(query);
-            T result = patiently(
-                    () -> query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard, query.isBrief()));
-            if (!query.readsOnlyNodeState()) {
-                conventions.noteRead();
-            }
+            T result = query.readsOnlyNodeState() ? withoutRead(query, work, discard) : asRead(query, work, discard);
             record.worked(running.workNanos() - workedBefore);
             if (!expected.translation().scans().isEmpty()) {
                 recent.add(running);
@@ -376,6 +381,25 @@ final class QueryRunner implements AutoCloseable {
         } finally {
             recent.noteBusy(startNanos, environment.nanoTime());
         }
+    }
+
+    private <T> T withoutRead(PreparedQuery query, Function<@Nullable Snapshot, T> work, Consumer<T> discard) {
+        try {
+            catchUpWithViews(query);
+            return patiently(() -> work.apply(null));
+        } catch (NeedsPosition _) {
+            return asRead(query, work, discard);
+        }
+    }
+
+    private <T> T asRead(PreparedQuery query, Function<@Nullable Snapshot, T> work, Consumer<T> discard) {
+        if (rights.dependOnSource()) {
+            reads.catchUpWithLive();
+        }
+        catchUpWithViews(query);
+        T result = patiently(() -> reads.read(work, discard, query.isBrief()));
+        conventions.noteRead();
+        return result;
     }
 
     SessionTenants tenants() {
@@ -491,13 +515,10 @@ final class QueryRunner implements AutoCloseable {
         Meaning computed = conventions.meaning();
         Runnable stillAllowed =
                 rights.watch(Optional.ofNullable(run.scope().snapshotIfRead()), computed.rights(), now -> {
-                    run.plan().require(now);
-                    Function<Meaning, Translator.Request> asked =
-                            meaning -> request(run.plan().namespace(), query.query(), query.parameterOids(), meaning);
-                    if (!Translator.agree(asked.apply(computed), asked.apply(computed.with(now)))) {
+                    if (!isSameUnder(now, computed, query, run.plan())) {
                         throw new PgException(
                                         SqlState.INSUFFICIENT_PRIVILEGE,
-                                        "permission denied: a policy has changed since the query began")
+                                        "permission denied: a policy or role has changed since the query began")
                                 .withHint("Run it again.");
                     }
                 });
@@ -505,6 +526,16 @@ final class QueryRunner implements AutoCloseable {
             style.run();
             stillAllowed.run();
         };
+    }
+
+    /** Whether other rights would give the same result. It throws if they would give none. */
+    private boolean isSameUnder(Rights others, Meaning computed, PreparedQuery query, QueryPlan plan) {
+        plan.require(others);
+        Function<Meaning, Translator.Request> asked =
+                meaning -> request(plan.namespace(), query.query(), query.parameterOids(), meaning);
+        var roles = new PrivilegeRows(plan.namespace(), computed.rights());
+        return Translator.agree(asked.apply(computed), asked.apply(computed.with(others)))
+                && plan.systemTables().allMatch(table -> roles.tellTheSameOfRoles(table, others));
     }
 
     /** Rows are computed ahead, where PostgreSQL computes and prints each under the settings of the moment that it is fetched. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.tidewater.base.Environment;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.RoleIdentity;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.Denials;
@@ -41,7 +42,14 @@ final class SessionRights {
     /** Sessions with equal rights hold one object, so a plan that has accepted it need not check it again. */
     private static final Interner<Rights> INTERNED = Interners.newWeakInterner();
 
-    private record Known(Grants grants, SourceAccess access, String role, Rights rights) {}
+    /**
+     * The setting {@code role}.
+     *
+     * @param taken empty unless SET has given it
+     */
+    private record RoleSetting(String name, Optional<RoleIdentity> taken) {}
+
+    private record Known(Grants grants, SourceAccess access, RoleSetting role, Rights rights) {}
 
     private final Users users;
     private final Client client;
@@ -49,6 +57,9 @@ final class SessionRights {
     private final Runnable checkWanted;
     private final Supplier<Grants> grants;
     private @Nullable Known known;
+
+    /** What each name that the session has had as its default role stood for when it was first used. */
+    private final Map<String, RoleIdentity> startingRoles = new HashMap<>();
 
     SessionRights(Users users, Client client, Environment environment, Runnable checkWanted) {
         this.users = users;
@@ -61,23 +72,56 @@ final class SessionRights {
 
     /** For a statement that reads this snapshot, or none. It is one object for as long as nothing changes. */
     Rights at(Optional<Snapshot> read) {
-        return at(read, client.settings().role());
+        return at(read, roleSetting());
     }
 
-    /** @param role the value of that setting */
+    private RoleSetting roleSetting() {
+        return new RoleSetting(client.settings().role(), client.settings().takenRole());
+    }
+
     @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
-    Rights at(Optional<Snapshot> read, String role) {
+    private Rights at(Optional<Snapshot> read, RoleSetting role) {
         Grants granted = grants.get();
-        SourceAccess access = access(read)
-                .or(() -> Optional.of(SourceAccess.NONE).filter(_ -> granted.owner() || read.isEmpty()))
-                .orElseThrow(() -> Denials.unknown("the newest privileges"));
+        SourceAccess access = requireAccess(read, granted);
         if (known == null || known.grants != granted || known.access != access || !known.role.equals(role)) {
-            known = new Known(granted, access, role, INTERNED.intern(rights(granted, access, role)));
+            Rights found = rights(granted, access, role.name);
+            identityOf(found, role.name).ifPresent(now -> requireSameRole(role, now));
+            known = new Known(granted, access, role, INTERNED.intern(found));
         }
         if (known.rights.haveLapsed()) {
             throw Denials.lapsed();
         }
         return known.rights;
+    }
+
+    private SourceAccess requireAccess(Optional<Snapshot> read, Grants granted) {
+        return access(read)
+                .or(() -> Optional.of(SourceAccess.NONE).filter(_ -> granted.owner() || read.isEmpty()))
+                .orElseThrow(() -> Denials.unknown("the newest privileges"));
+    }
+
+    /** Empty for the user's own role, which is whichever has its name. */
+    private Optional<RoleIdentity> identityOf(Rights found, String name) {
+        return found.role()
+                .filter(_ -> !isOwn(name))
+                .map(role ->
+                        new RoleIdentity(found.access().identity(), role.role().oid()));
+    }
+
+    private boolean isOwn(String role) {
+        return role.equals(SessionSettings.NO_ROLE) || role.equals(client.user());
+    }
+
+    /** Across a restore or a dump, only its name tells a role. */
+    private void requireSameRole(RoleSetting role, RoleIdentity now) {
+        RoleIdentity taken = role.taken.orElseGet(() -> startingRoles.computeIfAbsent(role.name, _ -> now));
+        if (taken.history().equals(now.history()) && taken.oid() != now.oid()) {
+            throw new PgException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "permission denied: the role that this session took is no longer called \"%s\""
+                                    .formatted(role.name))
+                    .withHint("Use SET ROLE again.");
+        }
     }
 
     /** The record as a read of this snapshot would have it, if the node can tell. */
@@ -96,7 +140,7 @@ final class SessionRights {
     }
 
     void checkLogin() {
-        access(Optional.empty()).ifPresent(access -> checkLogin(grants.get(), access));
+        var _ = patiently(() -> access(Optional.empty()).map(access -> ownRights(grants.get(), access)));
     }
 
     /** What the source gives this user's sessions: a role, time-outs, and the application's own settings, which policies may read. */
@@ -157,7 +201,7 @@ final class SessionRights {
      * @param accept gets new rights, under the role that the statement had, and throws if they do not cover the result
      */
     Runnable watch(Optional<Snapshot> read, Rights held, Consumer<Rights> accept) {
-        String role = client.settings().role();
+        RoleSetting role = roleSetting();
         return new Runnable() {
             private long looks = users.looks();
             private Rights accepted = held;
@@ -179,27 +223,31 @@ final class SessionRights {
         };
     }
 
-    private void checkRole(String role) {
-        var _ = patiently(() -> at(Optional.empty(), role));
+    private Optional<RoleIdentity> checkRole(String role) {
+        return patiently(() -> {
+            Grants granted = grants.get();
+            return identityOf(rights(granted, requireAccess(Optional.empty(), granted), role), role);
+        });
     }
 
-    private void checkLogin(Grants granted, SourceAccess access) {
-        if (granted.asSource()
-                && access.role(client.user())
-                        .filter(own -> own.role().isLockedOut())
-                        .isPresent()) {
-            throw new PgException(
-                            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                            "role \"%s\" is not permitted to log in".formatted(client.user()))
-                    .withHint(
-                            "At the source it needs LOGIN, CONNECT on the database, and a VALID UNTIL that has not passed.");
+    /** Throws for a user that is as at the source, unless the source has its role and lets that in. */
+    private Rights ownRights(Grants granted, SourceAccess access) {
+        Rights own = Rights.of(client.user(), granted, access);
+        if (!own.lackTheirRole()) {
+            return own;
+        } else if (access.role(client.user()).isEmpty()) {
+            throw Denials.absentRole(client.user());
         }
+        throw new PgException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                        "role \"%s\" is not permitted to log in".formatted(client.user()))
+                .withHint(
+                        "At the source it needs LOGIN, CONNECT on the database, and a VALID UNTIL that has not passed.");
     }
 
     private Rights rights(Grants granted, SourceAccess access, String role) {
-        checkLogin(granted, access);
-        Rights own = Rights.of(client.user(), granted, access);
-        if (role.equals(SessionSettings.NO_ROLE) || role.equals(client.user())) {
+        Rights own = ownRights(granted, access);
+        if (isOwn(role)) {
             return own;
         } else if (!access.exists() && users.access().now().isEmpty()) {
             throw Denials.unknown("the roles");

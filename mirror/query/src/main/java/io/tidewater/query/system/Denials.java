@@ -50,6 +50,14 @@ public final class Denials {
                 .withHint("Try again in a few seconds. If it lasts, see `tidewater status`.");
     }
 
+    /** For a user that is as at the source. The record may be about to tell of a new role. */
+    public static PgException absentRole(String name) {
+        return new PgException(
+                SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                "role \"%s\" does not exist at the source".formatted(name),
+                new RecordAwaited());
+    }
+
     public static PgException lapsed() {
         return new PgException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

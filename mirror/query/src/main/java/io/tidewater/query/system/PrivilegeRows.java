@@ -2,6 +2,7 @@ package io.tidewater.query.system;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Rights;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -101,6 +103,27 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
                         .with("is_member", false)
                         .with("inherits", false)
                         .with("may_set", false));
+    }
+
+    /** Whether what a table has said of the source's roles holds under other rights. Roles that it did not know play no part. */
+    public boolean tellTheSameOfRoles(Relation.Table table, Rights others) {
+        return switch (table.name()) {
+            case "tidewater_memberships" -> membershipsOf(rights).equals(membershipsOf(others));
+            case "tidewater_source_pg_roles", "tidewater_source_pg_auth_members" ->
+                Set.copyOf(others.access().roles()).containsAll(rights.access().roles());
+            default -> true;
+        };
+    }
+
+    private record Membership(String role, boolean inherits, boolean maySet) {}
+
+    private static Set<Membership> membershipsOf(Rights held) {
+        return held.role().stream()
+                .flatMap(own -> held.access().roles().stream()
+                        .filter(role -> own.isMemberOf(role.oid()))
+                        .map(role -> new Membership(
+                                role.name(), own.hasPrivilegesOf(role.oid()), own.maySetRole(role.oid()))))
+                .collect(Collectors.toSet());
     }
 
     public void addClosedSchemas(SystemRows out) {

@@ -84,6 +84,11 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         return grants.asSource() && access.hasLapsed();
     }
 
+    /** Whether the user is as at the source, which has no role for it or has locked that out. It then reads nothing. */
+    public boolean lackTheirRole() {
+        return grants.asSource() && access.exists() && role.isEmpty();
+    }
+
     public boolean allows(Target target, Use use) {
         return denial(target, use).isEmpty();
     }
@@ -97,6 +102,8 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
             return Optional.empty();
         } else if (!isGranted(target, use)) {
             return Optional.of(new Denial.NotGranted());
+        } else if (lackTheirRole()) {
+            return Optional.of(new Denial.NoRole(Optional.empty()));
         } else if (isUnrestricted(target)) {
             return Optional.empty();
         }

@@ -149,6 +149,11 @@ public final class SourceAccess {
         return identity.isEmpty() || identity.equals(entries.get(IDENTITY)) ? this : rolesAlone.get();
     }
 
+    /** See {@link #IDENTITY}. */
+    public String identity() {
+        return entries.get(IDENTITY).orElse("");
+    }
+
     public static Optional<String> identityIn(Attributes database) {
         return database.get(TOPIC + "." + IDENTITY);
     }

@@ -2,31 +2,23 @@ package io.tidewater.cluster.access;
 
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
+import static io.tidewater.cluster.access.Outcomes.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Splitter;
-import io.tidewater.base.Json;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,7 +71,7 @@ class SourceRolesIT {
                 CREATE SCHEMA d; CREATE TABLE d.t (a int PRIMARY KEY, b int); INSERT INTO d.t VALUES (1, 2), (3, 4);
                 CREATE VIEW d.definer AS SELECT a FROM d.t; CREATE VIEW invoker WITH (security_invoker) AS SELECT b FROM d.t;
                 CREATE POLICY first ON d.t TO g0 USING (a = 1); CREATE POLICY second ON d.t TO g2 USING (a = 3)""");
-        var user = new User("drawn", "--as-source");
+        var user = new MirrorUser(cluster, "drawn", "--as-source");
         var random = new Random(Long.getLong("tidewater.seed", 1));
         List<String> history = new ArrayList<>();
         var outcomes = new TreeSet<String>();
@@ -148,7 +140,7 @@ class SourceRolesIT {
     @Test
     void drawnSettingsRolesAndRollbacksActAsAtTheSource() throws SQLException {
         change("CREATE ROLE pool LOGIN; GRANT t0 TO pool; ALTER ROLE pool SET app.region = 'north'");
-        var user = new User("pool", "--as-source");
+        var user = new MirrorUser(cluster, "pool", "--as-source");
         var random = new Random(Long.getLong("tidewater.seed", 1));
         for (int session = 0; session < 10; session++) {
             List<String> history = new ArrayList<>();
@@ -197,7 +189,7 @@ class SourceRolesIT {
     @Test
     void onePreparedStatementServesEachTenantOfAPoolItsOwnRows() throws SQLException {
         change("CREATE ROLE web LOGIN; GRANT t0 TO web");
-        try (Connection mirror = new User("web", "tickets").connect("live");
+        try (Connection mirror = new MirrorUser(cluster, "web", "tickets").connect("live");
                 PreparedStatement enter = mirror.prepareStatement(
                         "SELECT set_config('role', ?, true), set_config('app.tenant', 't' || ?, ?)");
                 PreparedStatement enterFast =
@@ -224,7 +216,7 @@ class SourceRolesIT {
         change("""
                 CREATE ROLE viewers; CREATE ROLE leaver LOGIN IN ROLE viewers;
                 CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans SELECT generate_series(1, 1000); GRANT SELECT ON plans TO viewers""");
-        var user = new User("leaver", "--as-source");
+        var user = new MirrorUser(cluster, "leaver", "--as-source");
         cluster.run("pause apply").succeeded();
         try (Connection applied = user.connect("applied");
                 Connection block = user.connect("live");
@@ -256,7 +248,7 @@ class SourceRolesIT {
     @Test
     void changesOfPrivilegesArriveWhileCaptureWaitsForApply() throws SQLException {
         change("CREATE ROLE waiter LOGIN; CREATE TABLE flood (id int PRIMARY KEY); GRANT SELECT ON plain TO waiter");
-        try (Connection mirror = new User("waiter", "--as-source").connect("live")) {
+        try (Connection mirror = new MirrorUser(cluster, "waiter", "--as-source").connect("live")) {
             cluster.run("pause apply").succeeded();
             try {
                 update(admin, "INSERT INTO flood SELECT generate_series(1, 60000)");
@@ -282,10 +274,10 @@ class SourceRolesIT {
     void aRoleThatTheSourceLocksOutIsLockedOutHereButAGroupIsNot() throws SQLException {
         change(
                 "CREATE ROLE shut LOGIN; CREATE ROLE named LOGIN; CREATE ROLE crowd; GRANT SELECT ON plain TO shut, crowd");
-        var user = new User("shut", "--as-source");
+        var user = new MirrorUser(cluster, "shut", "--as-source");
         try (Connection open = user.connect("live");
-                Connection granted = new User("named", "plain", "tickets").connect("live");
-                Connection group = new User("crowd", "--as-source").connect("live")) {
+                Connection granted = new MirrorUser(cluster, "named", "plain", "tickets").connect("live");
+                Connection group = new MirrorUser(cluster, "crowd", "--as-source").connect("live")) {
             for (List<String> lockAndUnlock : List.of(
                     List.of("ALTER ROLE shut NOLOGIN", "ALTER ROLE shut LOGIN"),
                     List.of("ALTER ROLE shut VALID UNTIL '2001-01-01'", "ALTER ROLE shut VALID UNTIL 'infinity'"),
@@ -316,6 +308,90 @@ class SourceRolesIT {
     }
 
     @Test
+    void aUserWhoseRoleIsDroppedReadsNothing() throws SQLException {
+        change(
+                "CREATE ROLE gone LOGIN; CREATE FUNCTION lent_pay() RETURNS int SECURITY DEFINER RETURN (SELECT pay FROM staff)");
+        var user = new MirrorUser(cluster, "gone", "--as-source");
+        cluster.run("user grant gone plain --unrestricted").succeeded();
+        try (Connection open = user.connect("live")) {
+            assertThat(outcome(open, "SELECT lent_pay()")).isEqualTo("[100]");
+            assertThat(user.loadFromCatalog("plain")).isEqualTo(200);
+
+            change("DROP ROLE gone");
+
+            assertThat(outcome(open, "SELECT lent_pay()")).isEqualTo("28000");
+            assertThatThrownBy(() -> user.connect("live").close()).hasMessageContaining("does not exist");
+            assertThat(user.loadFromCatalog("plain")).isEqualTo(403);
+        }
+    }
+
+    @Test
+    void aTakenRoleDoesNotPassWithItsName() throws SQLException {
+        change("""
+                CREATE ROLE north; CREATE ROLE south; CREATE ROLE porter LOGIN NOINHERIT IN ROLE north, south;
+                ALTER ROLE porter SET role = north;
+                CREATE TABLE regions AS VALUES (1), (2); GRANT SELECT ON regions TO north, south;
+                ALTER TABLE regions ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY n ON regions TO north USING (column1 = 1); CREATE POLICY s ON regions TO south USING (column1 = 2)""");
+        var user = new MirrorUser(cluster, "porter", "--as-source");
+        try (Connection taker = user.connect("live");
+                Connection starter = user.connect("live")) {
+            update(taker, "SET ROLE north");
+            assertThat(outcome(starter, "TABLE regions")).isEqualTo("[1]");
+
+            change("ALTER ROLE north RENAME TO west; ALTER ROLE south RENAME TO north");
+            update(taker, "BEGIN; SET LOCAL ROLE north");
+            assertThat(outcome(taker, "TABLE regions")).isEqualTo("[2]");
+            update(taker, "COMMIT");
+
+            for (Connection each : List.of(taker, starter)) {
+                assertThat(outcome(each, "TABLE regions")).isEqualTo(DENIED);
+                update(each, "SET ROLE west");
+                assertThat(outcome(each, "TABLE regions")).isEqualTo("[1]");
+            }
+        }
+    }
+
+    @Test
+    void aRevokedMembershipEndsTheCursorsThatAskedForItEvenIfTheyOnlyMove() throws SQLException {
+        change("""
+                CREATE ROLE crew; CREATE ROLE sailor LOGIN IN ROLE crew;
+                CREATE TABLE berths AS SELECT generate_series(1, 100000) AS id; GRANT SELECT ON berths TO crew;
+                CREATE VIEW by_call AS SELECT * FROM berths WHERE pg_has_role('crew', 'member');
+                CREATE TABLE by_catalog AS TABLE berths; ALTER TABLE by_catalog ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY p ON by_catalog USING (EXISTS (
+                  SELECT FROM pg_auth_members m JOIN pg_roles r ON r.oid = m.member WHERE r.rolname = current_user));
+                GRANT SELECT ON by_call, by_catalog TO sailor""");
+        List<String> relations = List.of("berths", "by_call", "by_catalog");
+        try (Connection mirror = new MirrorUser(cluster, "sailor", "--as-source").connect("live")) {
+            for (String name : relations) {
+                update(mirror, "DECLARE %s CURSOR WITH HOLD FOR TABLE %1$s ORDER BY 1 LIMIT 10000".formatted(name));
+                assertThat(outcome(mirror, "FETCH 1 FROM " + name)).isEqualTo("[1]");
+            }
+
+            update(admin, "REVOKE crew FROM sailor");
+
+            relations.forEach(name -> Eventually.until(
+                    "the cursor on %s ends".formatted(name),
+                    () -> outcome(mirror, "MOVE 1 IN " + name).equals(DENIED)));
+        }
+    }
+
+    @Test
+    void aQueryPreparedOnATableOfNodesObeysTheRulesOfTheTableThatItComesToRead() throws SQLException {
+        String position = commit(List.of("""
+                CREATE ROLE planner LOGIN; CREATE TABLE nodes AS SELECT 'secret' AS role; GRANT SELECT ON nodes, plain TO planner;
+                ALTER TABLE nodes ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON nodes USING (EXISTS (TABLE plain))"""));
+        cluster.awaitPostgres();
+        try (Connection mirror = new MirrorUser(cluster, "planner", "--as-source").connect("live")) {
+            update(mirror, "SET search_path = tidewater; PREPARE p AS SELECT role::text FROM nodes");
+            update(mirror, "SET search_path = public; SET tidewater.as_of = " + position);
+
+            assertThatThrownBy(() -> rows(mirror, "EXECUTE p")).hasMessageContaining("policy reads other tables");
+        }
+    }
+
+    @Test
     void aStricterFunctionOrViewOptionReachesPausedAppliedAndOldSnapshots() throws SQLException {
         change("""
                 CREATE ROLE late LOGIN; CREATE SCHEMA lax; GRANT USAGE ON SCHEMA lax TO late;
@@ -332,7 +408,7 @@ class SourceRolesIT {
                 CREATE FUNCTION lax.checked() RETURNS SETOF int SECURITY DEFINER LANGUAGE sql AS 'SELECT id FROM tickets WHERE lax.shown(id)';
                 GRANT SELECT ON ALL TABLES IN SCHEMA lax TO late; ALTER ROLE late SET app.tenant = 't1'""");
         List<String> guarded = List.of("by_function", "by_view", "by_new", "as_owner", "lent()", "checked()");
-        var user = new User("late", "--as-source");
+        var user = new MirrorUser(cluster, "late", "--as-source");
         cluster.run("pause apply").succeeded();
         try (Connection applied = user.connect("applied");
                 Connection block = user.connect("live")) {
@@ -378,7 +454,7 @@ class SourceRolesIT {
                   AS $$ SELECT CASE WHEN name = current_setting('app.who') THEN x ELSE 1 END FROM a.hidden $$;
                 ALTER TABLE a.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON a.t USING (true); GRANT SELECT ON a.t TO prober""");
         try (Connection source = sourceAs("prober");
-                Connection mirror = new User("prober", "--as-source").connect("live")) {
+                Connection mirror = new MirrorUser(cluster, "prober", "--as-source").connect("live")) {
             for (String policy : List.of(
                     "n = a.one(n / #)",
                     "n = a.one(2 / #)",
@@ -412,7 +488,7 @@ class SourceRolesIT {
                 CREATE FUNCTION k.many(x int) RETURNS SETOF int STABLE STRICT LANGUAGE sql SECURITY DEFINER AS 'SELECT m - x + 1 FROM k.allowed';
                 ALTER TABLE k.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON k.t USING (true); GRANT SELECT ON k.t, k.allowed TO skipper""");
         try (Connection source = sourceAs("skipper");
-                Connection mirror = new User("skipper", "--as-source").connect("live")) {
+                Connection mirror = new MirrorUser(cluster, "skipper", "--as-source").connect("live")) {
             for (String policy : List.of(
                     "CASE WHEN n > 0 THEN k.may(6 / n) END",
                     "CASE WHEN n = 0 THEN false WHEN n = 3 THEN true ELSE k.may(s::int * 3) END",
@@ -442,7 +518,7 @@ class SourceRolesIT {
                 CREATE FUNCTION shut.salt() RETURNS int RETURN 1; CREATE FUNCTION public.salt() RETURNS int RETURN 2""");
         for (String name : List.of("passerby", "roleless", "insider")) {
             try (Connection source = sourceAs(name.replace("roleless", "passerby"));
-                    Connection mirror = new User(name, "plain").connect("live")) {
+                    Connection mirror = new MirrorUser(cluster, name, "plain").connect("live")) {
                 for (String sql : List.of("SELECT shut.salt()", "SET search_path = shut, public", "SELECT salt()")) {
                     assertThat(outcome(mirror, sql)).as("%s as %s", sql, name).isEqualTo(outcome(source, sql));
                 }
@@ -458,7 +534,7 @@ class SourceRolesIT {
                 CREATE ROLE typist LOGIN; CREATE SCHEMA kinds; CREATE TYPE kinds.hue AS ENUM ('red');
                 CREATE TABLE paints AS SELECT 'red'::kinds.hue; GRANT SELECT ON paints TO typist""");
         try (Connection source = sourceAs("typist");
-                Connection mirror = new User("typist", "--as-source").connect("live")) {
+                Connection mirror = new MirrorUser(cluster, "typist", "--as-source").connect("live")) {
             for (String sql : List.of(
                     "SELECT 'kinds.hue'::regtype",
                     "SELECT to_regtype('kinds.hue[]')",
@@ -482,7 +558,7 @@ class SourceRolesIT {
         String functions =
                 "EXECUTE ON FUNCTION initcap, hashint4, jsonb_path_exists_opr, jsonb_delete_path, set_config";
         try (Connection source = sourceAs("barred");
-                Connection mirror = new User("barred", "--as-source").connect("live")) {
+                Connection mirror = new MirrorUser(cluster, "barred", "--as-source").connect("live")) {
             for (String change : List.of("GRANT %s TO trusted", "REVOKE %s FROM PUBLIC", "GRANT %s TO PUBLIC")) {
                 update(mirror, "SET tidewater.min_position = " + commit(List.of(change.formatted(functions))));
                 for (String sql : List.of(
@@ -510,7 +586,7 @@ class SourceRolesIT {
         change("""
                 CREATE ROLE sited LOGIN; CREATE TABLE sites AS VALUES ('postgres'), ('live'); GRANT SELECT ON sites TO sited;
                 ALTER TABLE sites ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON sites USING (column1 IN (current_database(), current_catalog))""");
-        try (Connection mirror = new User("sited", "--as-source").connect("live")) {
+        try (Connection mirror = new MirrorUser(cluster, "sited", "--as-source").connect("live")) {
             assertThat(outcome(mirror, "SELECT column1, current_database() FROM sites"))
                     .isEqualTo("[postgres|live]");
         }
@@ -528,7 +604,7 @@ class SourceRolesIT {
                 CREATE FUNCTION e.unfiltered() RETURNS bigint LANGUAGE sql SET row_security = off AS 'SELECT count(*) FROM e.ranks';
                 CREATE TABLE e.t AS SELECT generate_series(1, 3) n; ALTER TABLE e.t ENABLE ROW LEVEL SECURITY;
                 CREATE POLICY p ON e.t USING (e.may('read') AND e.has(n)); GRANT SELECT ON e.t, e.ranks TO ranked""");
-        try (Connection mirror = new User("ranked", "--as-source").connect("live")) {
+        try (Connection mirror = new MirrorUser(cluster, "ranked", "--as-source").connect("live")) {
             assertThat(outcome(mirror, "TABLE e.t")).isEqualTo("[2]");
             assertThat(outcome(mirror, "SELECT e.has(1), e.has(1, 'low')")).isEqualTo("[f|t]");
             assertThat(outcome(mirror, "SELECT e.unfiltered()")).isEqualTo(DENIED);
@@ -540,7 +616,7 @@ class SourceRolesIT {
         change("""
                 CREATE ROLE pager LOGIN; CREATE TABLE pages (id int PRIMARY KEY); INSERT INTO pages SELECT generate_series(1, 1000);
                 GRANT SELECT ON pages TO pager; ALTER TABLE pages ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON pages USING (id > 0)""");
-        try (Connection mirror = new User("pager", "--as-source").connect("live")) {
+        try (Connection mirror = new MirrorUser(cluster, "pager", "--as-source").connect("live")) {
             update(mirror, "DECLARE held CURSOR WITH HOLD FOR SELECT id FROM pages ORDER BY 1");
             change("GRANT SELECT ON plain TO pager");
             Thread.sleep(1500);
@@ -557,7 +633,7 @@ class SourceRolesIT {
     void rowsThatCommitWithAStricterRuleAreNeverReadUnderTheOlder() throws SQLException {
         change(
                 "CREATE ROLE racer LOGIN; CREATE TABLE race (id int PRIMARY KEY); CREATE POLICY p ON race USING (id < 0)");
-        try (Connection mirror = new User("racer", "--as-source").connect("live")) {
+        try (Connection mirror = new MirrorUser(cluster, "racer", "--as-source").connect("live")) {
             for (String stricter : List.of(
                     "REVOKE SELECT ON race FROM racer",
                     "ALTER TABLE race ENABLE ROW LEVEL SECURITY",
@@ -588,7 +664,7 @@ class SourceRolesIT {
     @Test
     void aSwappedModelStaysReadableInLiveAndInPausedApplied() throws SQLException {
         change("CREATE ROLE bi LOGIN; CREATE TABLE model AS SELECT 1 AS n; GRANT SELECT ON model TO bi");
-        var user = new User("bi", "--as-source");
+        var user = new MirrorUser(cluster, "bi", "--as-source");
         cluster.run("pause apply").succeeded();
         try (Connection live = user.connect("live");
                 Connection applied = user.connect("applied")) {
@@ -609,7 +685,7 @@ class SourceRolesIT {
     @Test
     void aPlainUserReadsWhatBothItsGrantsAndItsRoleAllow() throws SQLException {
         change("CREATE ROLE t1 LOGIN; GRANT SELECT (id, name) ON staff TO t1; CREATE VIEW everyone AS TABLE tickets");
-        var user = new User("t1", "plain", "staff", "everyone");
+        var user = new MirrorUser(cluster, "t1", "plain", "staff", "everyone");
         try (Connection mirror = user.connect("live")) {
             assertThat(outcome(mirror, "TABLE plain")).isEqualTo("[1]");
             assertThat(outcome(mirror, "TABLE tickets")).isEqualTo(DENIED);
@@ -636,7 +712,7 @@ class SourceRolesIT {
     @Test
     void whatNoPolicyCanNarrowIsRefused() throws SQLException {
         change("CREATE ROLE bulk LOGIN; GRANT SELECT ON plain TO bulk");
-        var user = new User("bulk", "--as-source", "--all", "--feeds");
+        var user = new MirrorUser(cluster, "bulk", "--as-source", "--all", "--feeds");
         try (Connection mirror = user.connect("live")) {
             assertThat(outcome(mirror, "SELECT count(*) >= 0 FROM \"plain$changes\""))
                     .isEqualTo("[t]");
@@ -657,7 +733,7 @@ class SourceRolesIT {
     @Test
     void theSizeOfAShapeTellsNoTenantOfTheOthersRows() throws SQLException {
         change("CREATE ROLE sizer LOGIN");
-        try (Connection mirror = new User("sizer", "--as-source").connect("live")) {
+        try (Connection mirror = new MirrorUser(cluster, "sizer", "--as-source").connect("live")) {
             QueryExecutor.DUCKDB.chosenIn(mirror);
             var run = new AtomicInteger();
             Eventually.until("the query has a shape", () -> {
@@ -690,7 +766,7 @@ class SourceRolesIT {
                 CREATE FUNCTION all_tickets() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM tickets);
                 CREATE FUNCTION all_staff() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM staff);
                 CREATE VIEW ticket_count AS SELECT all_tickets()""");
-        try (Connection mirror = new User("outsider", "ticket_count", "tickets").connect("live")) {
+        try (Connection mirror = new MirrorUser(cluster, "outsider", "ticket_count", "tickets").connect("live")) {
             for (String sql : List.of("SELECT all_tickets()", "SELECT all_staff()", "TABLE ticket_count")) {
                 assertThat(outcome(mirror, sql)).as(sql).isEqualTo(DENIED);
             }
@@ -712,26 +788,6 @@ class SourceRolesIT {
 
     private static String pick(Random random, String... choices) {
         return choices[random.nextInt(choices.length)];
-    }
-
-    /** Its rows, or the code of its error. */
-    private static String outcome(Connection connection, String sql) {
-        try (Statement statement = connection.createStatement()) {
-            if (!statement.execute(sql)) {
-                return "done";
-            }
-            List<String> found = new ArrayList<>();
-            for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
-                List<String> row = new ArrayList<>();
-                for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
-                    row.add(String.valueOf(rows.getString(i)));
-                }
-                found.add(String.join("|", row));
-            }
-            return found.toString();
-        } catch (SQLException e) {
-            return e.getSQLState();
-        }
     }
 
     /** Returns a position that includes the statements. One grant makes capture look, and one passes the position. */
@@ -756,47 +812,5 @@ class SourceRolesIT {
     private static Connection sourceAs(String role) throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:postgresql://127.0.0.1:%d/postgres?user=%s".formatted(postgres.port(), role));
-    }
-
-    private static final class User {
-        private final Map<String, String> variables;
-
-        User(String name, String... options) {
-            variables = Splitter.on("export ")
-                    .omitEmptyStrings()
-                    .trimResults()
-                    .withKeyValueSeparator(Splitter.on('=').limit(2))
-                    .split(cluster.run("user add " + name, options)
-                            .succeeded()
-                            .out()
-                            .replace("'", ""));
-        }
-
-        Connection connect(String database) throws SQLException {
-            URI url = URI.create(variables.get("TIDEWATER_LIVE_URL"));
-            String[] login = url.getUserInfo().split(":", 2);
-            return DriverManager.getConnection(
-                    "jdbc:postgresql://%s:%d/%s".formatted(url.getHost(), url.getPort(), database), login[0], login[1]);
-        }
-
-        int loadFromCatalog(String table) {
-            String prefix = Json.parse(get("/v1/config").body(), JsonNode.class)
-                    .at("/overrides/prefix")
-                    .asText();
-            return get("/v1/%s/namespaces/public/tables/%s".formatted(prefix, table))
-                    .statusCode();
-        }
-
-        private HttpResponse<byte[]> get(String path) {
-            URI catalog = URI.create(cluster.addresses().variables().get("TIDEWATER_CATALOG_URI"));
-            try (HttpClient http = HttpClient.newHttpClient()) {
-                return http.sendAsync(
-                                HttpRequest.newBuilder(catalog.resolve(path))
-                                        .header("Authorization", "Bearer " + variables.get("TIDEWATER_CATALOG_TOKEN"))
-                                        .build(),
-                                HttpResponse.BodyHandlers.ofByteArray())
-                        .join();
-            }
-        }
     }
 }
