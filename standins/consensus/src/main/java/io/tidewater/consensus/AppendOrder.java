@@ -17,23 +17,21 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Closes three ways in which a Ratis follower can make its group lose an entry, or take a wrong one.
+ * Closes two ways in which a Ratis follower can make its group lose an entry, or take a wrong one.
  *
  * <ul>
  *   <li>It checks the leader's term under a lock, but adds the entries to its log after letting go. A vote in between
  *       elects a candidate that lacks them. So here appends, snapshots and elections take turns, on this object's monitor.
- *   <li>It answers at once for entries that it already has, though they may not be synced. So here those wait.
  *   <li>It keeps a log that reaches past a new snapshot, even one of another history. So here that log is dropped.
  * </ul>
  */
 final class AppendOrder implements ServerInterceptor {
-    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
-    private static final Duration POLL = Duration.ofMillis(1);
-
     private final Supplier<RaftLog> log;
+    private final SyncedReplies replies;
 
-    AppendOrder(Supplier<RaftLog> log) {
+    AppendOrder(Supplier<RaftLog> log, SyncedReplies replies) {
         this.log = log;
+        this.replies = replies;
     }
 
     @Override
@@ -49,11 +47,11 @@ final class AppendOrder implements ServerInterceptor {
             public void onMessage(Q message) {
                 if (message instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0) {
                     synchronized (AppendOrder.this) {
-                        awaitSyncOfRepeated(append);
                         super.onMessage(message);
                     }
                 } else if (message instanceof InstallSnapshotRequestProto install) {
                     synchronized (AppendOrder.this) {
+                        replies.awaitWrites();
                         super.onMessage(message);
                         dropOtherHistory(
                                 TermIndex.valueOf(install.getSnapshotChunk().getTermIndex()));
@@ -75,19 +73,6 @@ final class AppendOrder implements ServerInterceptor {
                 }
             }
         };
-    }
-
-    /** Giving up ends the call, and the leader sends the entries again. */
-    private void awaitSyncOfRepeated(AppendEntriesRequestProto append) {
-        RaftLog local = log.get();
-        long last = append.getEntries(append.getEntriesCount() - 1).getIndex();
-        long deadline = System.nanoTime() + SYNC_PATIENCE.toNanos();
-        while (last < local.getNextIndex() && last > local.getFlushIndex()) {
-            if (System.nanoTime() > deadline) {
-                throw Status.UNAVAILABLE.withDescription("The disk is slow").asRuntimeException();
-            }
-            LockSupport.parkNanos(POLL.toNanos());
-        }
     }
 
     /** Does nothing until the snapshot is whole, which is what commits its last entry. */

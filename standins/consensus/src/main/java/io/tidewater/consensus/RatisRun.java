@@ -64,7 +64,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final Admission admission;
     private final CatchUp catchUp;
     private final Relief relief;
-    private final AppendOrder order = new AppendOrder(() -> division().getRaftLog());
+    private final SyncedReplies replies = new SyncedReplies(() -> division().getRaftLog());
+    private final AppendOrder order = new AppendOrder(() -> division().getRaftLog(), replies);
     private final RatisThreads threads;
     private final RaftServer server;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -117,7 +118,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                         .intercept(fence)
                         .directExecutor()
                         .callExecutor(new CallThreads(config.group())));
-        new Transport.Listener(follower -> followers.put(follower.getId(), follower), this::fail, incarnations::stamp)
+        new Transport.Listener(follower -> followers.put(follower.getId(), follower), this::fail, incarnations::stamp, replies)
                 .addTo(parameters);
         this.threads = new RatisThreads(config.self().name(), this::fail);
         this.server = RaftServer.newBuilder()
