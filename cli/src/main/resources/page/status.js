@@ -2,6 +2,7 @@
 const POLL_MS = 1000;
 const LIST_POLL_MS = 5000;
 const HISTORY = 120;
+const FORBIDDEN = 403;
 const MOST_TABLES = 200;
 
 const byId = (id) => document.getElementById(id);
@@ -170,7 +171,7 @@ async function load(path, patienceMs) {
   // A page whose address holds a password may fetch no relative one.
   const address = Object.assign(new URL(path, location.href), { username: "", password: "" });
   const reply = await fetch(address, { signal: AbortSignal.timeout(patienceMs) });
-  if (!reply.ok) throw new Error(`${path} answered ${reply.status}`);
+  if (!reply.ok) throw new Error(`${path} answered ${reply.status}`, { cause: reply.status });
   return reply.json();
 }
 
@@ -178,7 +179,11 @@ const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 async function watchList(id, showList) {
   for (; ; await sleep(LIST_POLL_MS)) {
-    const list = await load(id, 30000).catch(() => null);
+    const list = await load(id, 30000).catch((error) => (error.cause === FORBIDDEN ? FORBIDDEN : null));
+    if (list === FORBIDDEN) {
+      byId(`${id}-note`).replaceChildren(Object.assign(textElement("a", "Log in to see them."), { href: "login" }));
+      return;
+    }
     byId(`${id}-note`).textContent = list ? showList(list) : "No query node answers.";
     byId(id).classList.toggle("stale", !list);
   }

@@ -35,7 +35,7 @@ public record Addresses(ClusterConfig config) {
         variables.put("TIDEWATER_APPLIED_URL", libpq(Role.QUERY, "applied"));
         variables.put("TIDEWATER_CATALOG_URI", catalog(firstQueryNode()).toString());
         variables.put("TIDEWATER_CATALOG_TOKEN", config.secret(Secret.CATALOG_TOKEN));
-        AdminClient.password(config).ifPresent(password -> variables.put("TIDEWATER_STATUS_PASSWORD", password));
+        variables.put("TIDEWATER_STATUS_PASSWORD", AdminClient.password(config));
         variables.put("TIDEWATER_BUCKET", store.bucket());
         store.endpoints().stream()
                 .findFirst()

@@ -109,9 +109,7 @@ final class AdminServer {
 
     private boolean isAuthorized(HttpExchange exchange) {
         String offered = Strings.nullToEmpty(exchange.getRequestHeaders().getFirst(HttpHeaders.AUTHORIZATION));
-        return AdminClient.authorization(config)
-                .map(wanted -> MessageDigest.isEqual(wanted.getBytes(UTF_8), offered.getBytes(UTF_8)))
-                .orElse(true);
+        return MessageDigest.isEqual(AdminClient.authorization(config).getBytes(UTF_8), offered.getBytes(UTF_8));
     }
 
     private Reply page(String path) throws IOException {
@@ -123,7 +121,7 @@ final class AdminServer {
             case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
             case "/tables" -> fromQueryNode(figures.tables());
             case "/statements" -> fromQueryNode(figures.statements());
-            case "/" -> resource("status.html", "text/html; charset=utf-8");
+            case "/", "/login" -> resource("status.html", "text/html; charset=utf-8");
             case "/status.css" -> resource("status.css", "text/css; charset=utf-8");
             case "/status.js" -> resource("status.js", "text/javascript; charset=utf-8");
             default ->
@@ -134,16 +132,29 @@ final class AdminServer {
         };
     }
 
-    /** Supervisors and load balancers may learn whether the node serves. Its problems name hosts and tables. */
-    private Reply pageForStrangers(String path) {
-        return path.equals("/health")
-                ? health(report.get(), false)
-                : new Reply(
-                        HttpURLConnection.HTTP_UNAUTHORIZED,
-                        TEXT,
-                        "Log in as %s, with the TIDEWATER_STATUS_PASSWORD that `tidewater env` prints.\n"
-                                .formatted(ClusterConfig.OWNER)
-                                .getBytes(UTF_8));
+    /**
+     * Supervisors and load balancers may learn whether the node serves. Its problems name hosts and tables, which
+     * only those on loopback may see. Nobody may see users' statements.
+     */
+    private Reply pageForStrangers(String path) throws IOException {
+        if (ClusterTls.isRequired(config)) {
+            return path.equals("/health") ? health(report.get(), false) : refusal(HttpURLConnection.HTTP_UNAUTHORIZED);
+        }
+        return switch (path) {
+            case "/login" -> refusal(HttpURLConnection.HTTP_UNAUTHORIZED);
+            // The open page polls this, and a browser would ask for the password each time.
+            case "/statements" -> refusal(HttpURLConnection.HTTP_FORBIDDEN);
+            default -> page(path);
+        };
+    }
+
+    private static Reply refusal(int status) {
+        return new Reply(
+                status,
+                TEXT,
+                "Log in as %s, with the TIDEWATER_STATUS_PASSWORD that `tidewater env` prints.\n"
+                        .formatted(ClusterConfig.OWNER)
+                        .getBytes(UTF_8));
     }
 
     private Reply health(NodeReport report, boolean withProblems) {

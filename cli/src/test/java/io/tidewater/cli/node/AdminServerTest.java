@@ -1,5 +1,6 @@
 package io.tidewater.cli.node;
 
+import org.junit.jupiter.api.Test;
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,11 +31,7 @@ class AdminServerTest {
     @ParameterizedTest
     @ValueSource(strings = {"GET /hea", "POST /health HTTP/1.1\r\nContent-Length: 100\r\n\r\nhalf"})
     void silentClientsHoldOnlySoManyThreads(String halfARequest, @TempDir Path directory) throws IOException {
-        var config = ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of());
-        var context = new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM);
-        HttpServer server = new AdminServer(
-                        context, () -> new NodeReport(true, false, List.of()), () -> false, new MirrorFigures(config))
-                .listen(context);
+        HttpServer server = listen(directory);
         try (var closer = Closer.create()) {
             closer.register(() -> server.stop(0));
             List<SocketChannel> silent = new ArrayList<>();
@@ -50,6 +47,22 @@ class AdminServerTest {
             SocketChannel user = closer.register(send(server, "GET /health HTTP/1.0\r\n\r\n"));
             assertThat(Channels.newInputStream(user)).asString(UTF_8).endsWith("\r\nserving\n");
         }
+    }
+
+    @Test
+    void statementsNeedThePasswordEvenOnLoopback(@TempDir Path directory) throws IOException {
+        HttpServer server = listen(directory);
+        try (SocketChannel stranger = send(server, "GET /statements HTTP/1.0\r\n\r\n")) {
+            assertThat(Channels.newInputStream(stranger)).asString(UTF_8).startsWith("HTTP/1.1 403");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static HttpServer listen(Path directory) {
+        var config = ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of());
+        var context = new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM);
+        return new AdminServer(context, () -> new NodeReport(true, false, List.of()), () -> false, new MirrorFigures(config)).listen(context);
     }
 
     private static SocketChannel send(HttpServer server, String text) throws IOException {

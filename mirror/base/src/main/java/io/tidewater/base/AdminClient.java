@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -33,16 +32,15 @@ public final class AdminClient {
         this.config = config;
     }
 
-    /** What the pages ask of {@link ClusterConfig#OWNER}, wherever they are encrypted. It opens nothing else. */
-    public static Optional<String> password(ClusterConfig config) {
-        return ClusterTls.isRequired(config) ? Optional.of(config.derivedSecret("status pages")) : Optional.empty();
+    /** What the pages ask of {@link ClusterConfig#OWNER}. It opens nothing else. */
+    public static String password(ClusterConfig config) {
+        return config.derivedSecret("status pages");
     }
 
     /** The header that carries the {@link #password}. */
-    public static Optional<String> authorization(ClusterConfig config) {
-        return password(config)
-                .map(password -> "Basic "
-                        + Base64.getEncoder().encodeToString((ClusterConfig.OWNER + ":" + password).getBytes(UTF_8)));
+    public static String authorization(ClusterConfig config) {
+        return "Basic "
+                + Base64.getEncoder().encodeToString((ClusterConfig.OWNER + ":" + password(config)).getBytes(UTF_8));
     }
 
     public ClusterStatus status() {
@@ -54,7 +52,9 @@ public final class AdminClient {
     public CompletableFuture<NodeStatus> ask(NodeSpec node) {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(uri(node).resolve(REPORT_PATH)).timeout(PATIENCE);
-        authorization(config).ifPresent(value -> request.header(HttpHeaders.AUTHORIZATION, value));
+        if (ClusterTls.isRequired(config)) {
+            request.header(HttpHeaders.AUTHORIZATION, authorization(config));
+        }
         return http().sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(reply -> reply.headers()
                                 .allValues(CLUSTER_HEADER)

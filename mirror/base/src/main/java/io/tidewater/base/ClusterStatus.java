@@ -1,5 +1,6 @@
 package io.tidewater.base;
 
+import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,16 @@ public record ClusterStatus(
                     Map.of(),
                     List.of(reason));
         }
+    }
+
+    /** How long ago the store last answered any capture, source or apply node. Zero if none of them can be asked. */
+    public Duration storeSilenceAtWriters() {
+        return Duration.ofSeconds(nodes.stream()
+                .filter(node -> node.role() != Role.QUERY && node.role() != Role.STORE)
+                .flatMap(node -> Stream.ofNullable(node.gauges().get(Gauges.STORE_SILENCE_SECONDS)))
+                .mapToLong(Number::longValue)
+                .min()
+                .orElse(0));
     }
 
     /** Asks every node, waiting two seconds at most. */

@@ -51,6 +51,8 @@ public final class Gauges {
     public static final String RESIDENT_BYTES = "process_resident_bytes";
     /** Every client of the store: requests sent. */
     public static final String STORE_REQUESTS = "client_store_requests_total";
+    /** Every client of the store: how long ago a request last succeeded. */
+    public static final String STORE_SILENCE_SECONDS = "client_store_silence_seconds";
     /** Every client of the store: objects created. */
     public static final String OBJECTS_CREATED = "client_objects_created_total";
     /** Every client of the store: bytes in the objects that it created. */

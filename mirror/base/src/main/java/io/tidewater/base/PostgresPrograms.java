@@ -9,16 +9,12 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The programs of one major version of PostgreSQL on this machine. */
 public record PostgresPrograms(Path folder, int version) {
-    /** PostgreSQL refuses to run as root. */
-    private static final String ACCOUNT_IN_PLACE_OF_ROOT = "nobody";
-
     /** @param setting a folder, or {@code auto} for the usual ones */
     public static Optional<PostgresPrograms> find(String setting, int version) {
         return (setting.equals("auto") ? usualFolders(version) : Stream.of(Path.of(setting)))
@@ -26,18 +22,6 @@ public record PostgresPrograms(Path folder, int version) {
                 .map(folder -> new PostgresPrograms(folder.toAbsolutePath(), version))
                 .filter(PostgresPrograms::hasItsVersion)
                 .findFirst();
-    }
-
-    /** Gives a folder that this process has made to an account that may run a server. Returns the words that run a command as that. */
-    public static List<String> handOver(Path data) throws IOException {
-        if (!Files.getAttribute(data, "unix:uid").equals(0)) {
-            return List.of("setpriv", "--no-new-privs");
-        }
-        Files.setOwner(
-                data,
-                data.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(ACCOUNT_IN_PLACE_OF_ROOT));
-        String id = Files.getAttribute(data, "unix:uid").toString();
-        return List.of("setpriv", "--no-new-privs", "--reuid", id, "--regid", id, "--clear-groups");
     }
 
     private static Stream<Path> usualFolders(int version) {

@@ -72,6 +72,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final LongAdder requests = new LongAdder();
     private final LongAdder objectsCreated = new LongAdder();
     private final LongAdder bytesCreated = new LongAdder();
+    private volatile long answeredNanos = System.nanoTime();
 
     public S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
         this(location, credentials, null, Endpoints.USUAL_SILENCE, UploadHeaders.NONE);
@@ -214,6 +215,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     public void register(Metrics metrics) {
         metrics.watch(Gauges.STORE_REQUESTS, requests::sum);
+        metrics.watch(Gauges.STORE_SILENCE_SECONDS, () -> Duration.ofNanos(System.nanoTime() - answeredNanos).toSeconds());
         metrics.watch(Gauges.OBJECTS_CREATED, objectsCreated::sum);
         metrics.watch(Gauges.BYTES_CREATED, bytesCreated::sum);
     }
@@ -290,7 +292,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private <T> T call(String what, @Nullable String reads, BiFunction<S3Client, AbsentKeys, T> request) {
         requests.increment();
         try {
-            return endpoints.call(reads, request);
+            T answer = endpoints.call(reads, request);
+            answeredNanos = System.nanoTime();
+            return answer;
         } catch (S3Exception e) {
             int status = e.statusCode();
             boolean permanent = status == HttpURLConnection.HTTP_FORBIDDEN

@@ -1,5 +1,6 @@
 package io.tidewater.query;
 
+import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
@@ -76,10 +77,12 @@ public final class QueryNode implements Node {
         engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
+        Supplier<ClusterStatus> status = Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE);
         users = new Users(
                 context.config().secret(Secret.OWNER_PASSWORD),
                 new AccessStore(store, context.environment()),
                 mirror,
+                () -> status.get().storeSilenceAtWriters(),
                 context.environment(),
                 context.get(Settings.QUERY_ACCESS_TIMEOUT),
                 context.get(Settings.QUERY_SOURCE_ACCESS_TIMEOUT));
@@ -90,7 +93,7 @@ public final class QueryNode implements Node {
                 shapes,
                 users,
                 peers,
-                Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE));
+status);
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port())
                         .withTls(Tls.forUsers(context))

@@ -118,7 +118,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                         .intercept(fence)
                         .directExecutor()
                         .callExecutor(new CallThreads(config.group())));
-        new Transport.Listener(follower -> followers.put(follower.getId(), follower), this::fail, incarnations::stamp, replies)
+        new Transport.Listener(
+                        follower -> followers.put(follower.getId(), follower), this::fail, incarnations::stamp, replies)
                 .addTo(parameters);
         this.threads = new RatisThreads(config.self().name(), this::fail);
         this.server = RaftServer.newBuilder()

@@ -69,7 +69,9 @@ class SyncedRepliesTest {
         var heartbeat = AppendEntriesRequestProto.newBuilder()
                 .setPreviousLog(TermIndex.valueOf(term, index).toProto())
                 .build();
-        return replies.answer(heartbeat, _ -> answered(RaftLog.INVALID_LOG_INDEX)).join().getMatchIndex();
+        return replies.answer(heartbeat, _ -> answered(RaftLog.INVALID_LOG_INDEX))
+                .join()
+                .getMatchIndex();
     }
 
     private static CompletableFuture<AppendEntriesReplyProto> answered(long index) {

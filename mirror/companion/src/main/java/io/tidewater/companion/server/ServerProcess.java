@@ -6,10 +6,10 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import io.tidewater.base.PostgresPrograms;
 import io.tidewater.base.Processes;
+import io.tidewater.base.ServerFolder;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,9 +58,10 @@ final class ServerProcess implements AutoCloseable {
     private volatile boolean ended;
 
     ServerProcess(PostgresPrograms programs, Limits limits) throws IOException {
-        folder = Files.createTempDirectory("tidewater-companion");
+        var own = ServerFolder.create("tidewater-companion");
+        folder = own.path();
         List<String> command = new ArrayList<>(List.of("setsid"));
-        command.addAll(PostgresPrograms.handOver(folder));
+        command.addAll(own.asOwner());
         command.addAll(List.of(
                 "sh",
                 "-c",

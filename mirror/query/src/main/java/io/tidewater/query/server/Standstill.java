@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import java.util.function.Supplier;
 import io.tidewater.base.Environment;
 import io.tidewater.follow.Mirror;
 import java.time.Duration;
@@ -11,10 +12,12 @@ final class Standstill {
     private static final Duration SLACK = Duration.ofSeconds(5);
 
     private final Mirror mirror;
+    private final Supplier<Duration> silenceAtWriters;
     private final Environment environment;
     private final AtomicLong answeredNanos;
 
-    Standstill(Mirror mirror, Environment environment) {
+    Standstill(Mirror mirror, Supplier<Duration> silenceAtWriters, Environment environment) {
+        this.silenceAtWriters = silenceAtWriters;
         this.mirror = mirror;
         this.environment = environment;
         answeredNanos = new AtomicLong(environment.nanoTime());
@@ -32,12 +35,20 @@ final class Standstill {
 
     /**
      * Whether the node agrees with its peers, and the log has stood still for so long and ever since the store last answered.
-     * If the log went on after that, the store was taking changes that this node has missed.
+     * If the log went on after that, the store was taking changes that this node has missed. All query nodes may be cut off
+     * together, so the nodes that write must have lost the store too.
      */
     boolean hasLasted(Duration duration) {
         Duration still = mirror.sinceNewEntry();
         return still.compareTo(duration) >= 0
                 && unanswered().minus(still).compareTo(SLACK) <= 0
-                && mirror.report().serving();
+                && mirror.report().serving() && writersLostItToo();
+    }
+
+    private boolean writersLostItToo() {
+        Duration own = unanswered();
+        Duration theirs = silenceAtWriters.get();
+        // Their reports are some seconds old.
+        return theirs.isPositive() && own.minus(theirs).compareTo(SLACK.multipliedBy(2)) <= 0;
     }
 }

@@ -69,16 +69,20 @@ public final class Users {
     /** The one extra look that clients share until the store next answers. */
     private volatile Supplier<Boolean> extraLook = newExtraLook();
 
-    /** @param sourceTimeout see {@link CaptureSilence} */
+    /**
+     * @param silenceAtWriters how long ago the store last answered the nodes that write to it
+     * @param sourceTimeout see {@link CaptureSilence}
+     */
     public Users(
             String ownerPassword,
             AccessStore store,
             Mirror mirror,
+            Supplier<Duration> silenceAtWriters,
             Environment environment,
             Duration timeout,
             Duration sourceTimeout) {
         this.silence = new CaptureSilence(mirror, store.bulletins(), environment, sourceTimeout);
-        this.standstill = new Standstill(mirror, environment);
+        this.standstill = new Standstill(mirror, silenceAtWriters, environment);
         this.environment = environment;
         this.timeout = timeout;
         this.trustedUntilNanos = new AtomicLong(environment.nanoTime());

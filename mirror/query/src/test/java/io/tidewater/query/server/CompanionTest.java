@@ -261,7 +261,7 @@ class CompanionTest {
     }
 
     @Test
-    void theCompanionEndsWithItsNodeAndLeavesNoFiles(@TempDir Path own) throws Exception {
+    void theCompanionsFolderIsPrivateAndEndsWithItsNode(@TempDir Path own) throws Exception {
         List<ProcessHandle> others = supervisors().toList();
         List<ProcessHandle> processes;
         Path folder;
@@ -275,6 +275,13 @@ class CompanionTest {
             processes = supervisor.children().toList();
             folder = Path.of(arguments(supervisor).get(5));
             assertThat(folder.resolve("data")).isDirectory();
+            if (System.getProperty("user.name").equals("root")) {
+                String look = "for way in %s /proc/%d/fd/9; do [ -e $way/data ] && echo open || echo closed; done"
+                        .formatted(folder, supervisor.pid());
+                assertThat(Programs.run(List.of("runuser", "-u", "nobody", "--", "sh", "-c", look))
+                                .lines())
+                        .containsExactly("closed", "closed");
+            }
         }
         Eventually.until(
                 "it is gone",

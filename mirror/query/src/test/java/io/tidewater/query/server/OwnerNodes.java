@@ -86,7 +86,7 @@ final class OwnerNodes implements AutoCloseable {
         final AccessStore access = new AccessStore(store, Environment.SYSTEM);
         final MirrorFollower mirror = history.follower();
         final Users users =
-                new Users(PASSWORD, access, mirror, Environment.SYSTEM, Duration.ofHours(1), Duration.ofDays(36_500));
+                new Users(PASSWORD, access, mirror, () -> Duration.ZERO, Environment.SYSTEM, Duration.ofHours(1), Duration.ofDays(36_500));
         final QueryBackend backend;
         volatile Health health = Health.PROMPT;
         volatile Optional<Standing.Duty> duty = Optional.empty();

@@ -334,7 +334,7 @@ class SharingTest {
     void aLoginDoesNotWaitOutASilentStore() {
         addUser("ana", ALL_TABLES);
         var users = new Users(
-                "owner", server.access, server.mirror, Environment.SYSTEM, Duration.ofHours(1), Duration.ofHours(1));
+                "owner", server.access, server.mirror, () -> Duration.ZERO, Environment.SYSTEM, Duration.ofHours(1), Duration.ofHours(1));
         users.refresh();
         var back = new CompletableFuture<FaultyStore.Fault>();
         server.wayToStore.follow((_, _) -> back.join());
@@ -352,7 +352,7 @@ class SharingTest {
         var users = new Users(
                 "owner",
                 new AccessStore(server.wayToStore, Environment.SYSTEM),
-                server.mirror,
+                server.mirror, () -> Duration.ZERO,
                 server.accessClock,
                 Duration.ofMinutes(1),
                 Duration.ofMinutes(1));
@@ -367,6 +367,7 @@ class SharingTest {
         addUser("ana", ALL_TABLES);
         try (Connection session = server.connect("live", "ana", "ana's password")) {
             server.wayToStore.follow((_, _) -> FaultyStore.Fault.REFUSED);
+            server.silenceAtWriters.set(Duration.ofHours(1));
             for (int look = 0; look < 60; look++) {
                 server.accessClock.sleep(Duration.ofSeconds(10));
                 server.users.refresh();
@@ -388,12 +389,31 @@ class SharingTest {
             server.wayToStore.follow((_, _) -> FaultyStore.Fault.REFUSED);
             server.accessClock.sleep(Duration.ofSeconds(10));
             server.commitNumbers(1);
+            server.silenceAtWriters.set(Duration.ofHours(1));
             for (int look = 0; look < 5; look++) {
                 server.users.refresh();
                 server.accessClock.sleep(Duration.ofSeconds(10));
             }
 
             assertThat(failure(session, "SELECT count(*) FROM numbers")).isEqualTo("57P03");
+        }
+    }
+
+    @Test
+    void aLoneNodeThatIsCutOffFromAWorkingStoreServesOnlyTheOwner() throws SQLException {
+        addUser("ana", ALL_TABLES);
+        try (Connection session = server.connect("live", "ana", "ana's password")) {
+            server.wayToStore.follow((_, _) -> FaultyStore.Fault.REFUSED);
+            for (int look = 0; look < 6; look++) {
+                server.accessClock.sleep(Duration.ofSeconds(10));
+                server.users.refresh();
+            }
+            assertThat(failure(session, "SELECT count(*) FROM numbers")).isEqualTo("57P03");
+
+            server.accessClock.sleep(Duration.ofMinutes(1));
+            server.silenceAtWriters.set(Duration.ofMinutes(1));
+            server.users.refresh();
+            assertThat(failure(session, "SELECT count(*) FROM numbers")).as("in a later outage").isEqualTo("57P03");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.base.ClusterConfig;
@@ -49,7 +50,8 @@ final class TestServer implements AutoCloseable {
     final SeededEnvironment accessClock = new SeededEnvironment(1);
 
     final ScriptedMirror mirror = new ScriptedMirror(accessClock);
-    final Users users = new Users(PASSWORD, access, mirror, accessClock, Duration.ofMinutes(1), Duration.ofMinutes(1));
+    final AtomicReference<Duration> silenceAtWriters = new AtomicReference<>(Duration.ZERO);
+    final Users users = new Users(PASSWORD, access, mirror, silenceAtWriters::get, accessClock, Duration.ofMinutes(1), Duration.ofMinutes(1));
     final QueryEngine engine;
     final Metrics metrics;
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import io.tidewater.base.PortClaims;
-import io.tidewater.base.PostgresPrograms;
+import io.tidewater.base.ServerFolder;
 import io.tidewater.base.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,9 +19,10 @@ import java.util.UUID;
 /** An empty PostgreSQL on loopback, in a temporary folder. */
 final class ScratchPostgres implements AutoCloseable {
     private final Path programs;
-    private final Path folder = Files.createTempDirectory("tidewater-reference");
+    private final ServerFolder own = ServerFolder.create("tidewater-reference");
+    private final Path folder = own.path();
     private final String password = UUID.randomUUID().toString();
-    private final List<String> asOwner = PostgresPrograms.handOver(folder);
+    private final List<String> asOwner = own.asOwner();
     private final int port =
             PortClaims.claimLocal(1).orElseThrow(() -> new UserError("No port is free for PostgreSQL."));
 

@@ -198,7 +198,7 @@ class MirrorIT {
                 "--user-data-dir=" + profile,
                 "--virtual-time-budget=3000",
                 "--dump-dom",
-                cluster.addresses().statusPage().toString()));
+                "http://tidewater:%s@%s/login".formatted(cluster.addresses().variables().get("TIDEWATER_STATUS_PASSWORD"), cluster.addresses().statusPage().getAuthority())));
         if (System.getProperty("user.name").equals("root")) {
             browser.add("--no-sandbox");
         }
