@@ -40,21 +40,29 @@ public final class Verifier {
     /**
      * A digest is absent where that side has no such table.
      *
+     * @param misdeclared the columns whose names or types differ
      * @param miscomputed the generated columns for which queries would not get the source's values
      */
     public record TableResult(
-            String name, Optional<RowDigest> source, Optional<RowDigest> mirror, Set<String> miscomputed) {
+            String name,
+            Optional<RowDigest> source,
+            Optional<RowDigest> mirror,
+            Set<String> misdeclared,
+            Set<String> miscomputed) {
         public TableResult(String name, Optional<RowDigest> source, Optional<RowDigest> mirror) {
-            this(name, source, mirror, Set.of());
+            this(name, source, mirror, Set.of(), Set.of());
         }
 
         public boolean equal() {
-            return source.equals(mirror) && miscomputed.isEmpty();
+            return source.equals(mirror) && misdeclared.isEmpty() && miscomputed.isEmpty();
         }
 
         public String describe() {
             if (source.isEmpty() || mirror.isEmpty()) {
                 return "%s: DIFFERENT, it is only in the %s".formatted(name, source.isEmpty() ? "mirror" : "source");
+            }
+            if (!misdeclared.isEmpty()) {
+                return "%s: DIFFERENT in the columns %s".formatted(name, String.join(", ", misdeclared));
             }
             if (source.equals(mirror) && !miscomputed.isEmpty()) {
                 return "%s: DIFFERENT in what is generated for %s".formatted(name, String.join(", ", miscomputed));
@@ -66,8 +74,11 @@ public final class Verifier {
         }
     }
 
-    /** @param positions one, unless the comparison took longer than replaced files are kept */
-    public record Result(List<Long> positions, List<TableResult> tables) {
+    /**
+     * @param positions one, unless the comparison took longer than replaced files are kept
+     * @param uncompared a sentence on each table that should be mirrored, but could not be read
+     */
+    public record Result(List<Long> positions, List<TableResult> tables, List<String> uncompared) {
         public List<String> differences() {
             return tables.stream()
                     .filter(table -> !table.equal())
@@ -120,11 +131,17 @@ public final class Verifier {
         Thread.ofPlatform().daemon().start(mirrored);
         Map<String, RowDigest> digests = source.compute(snapshot.tables()).entrySet().stream()
                 .collect(Collectors.toMap(table -> name(table.getKey()), Map.Entry::getValue));
+        Map<String, Set<String>> misdeclared =
+                snapshot.tables().stream().collect(Collectors.toMap(Verifier::name, source::misdeclared));
         Map<String, Set<String>> miscomputed =
                 snapshot.tables().stream().collect(Collectors.toMap(Verifier::name, source::miscomputed));
         List<TableResult> results = compare(List.of(position), digests, join(mirrored)).tables().stream()
                 .map(it -> new TableResult(
-                        it.name(), it.source(), it.mirror(), miscomputed.getOrDefault(it.name(), Set.of())))
+                        it.name(),
+                        it.source(),
+                        it.mirror(),
+                        misdeclared.getOrDefault(it.name(), Set.of()),
+                        miscomputed.getOrDefault(it.name(), Set.of())))
                 .toList();
         Set<String> different = results.stream()
                 .filter(it -> !it.equal())
@@ -133,7 +150,7 @@ public final class Verifier {
         snapshot.tables().stream()
                 .filter(table -> different.contains(name(table)))
                 .forEach(source::requireUnchanged);
-        return new Result(List.of(position), results);
+        return new Result(List.of(position), results, source.outOfReach());
     }
 
     static Snapshot snapshotAt(ExactReader reader, long position) {
@@ -162,7 +179,8 @@ public final class Verifier {
                         .sorted()
                         .map(name -> new TableResult(
                                 name, Optional.ofNullable(source.get(name)), Optional.ofNullable(mirror.get(name))))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     private static <T> T join(Future<T> task) {

@@ -33,14 +33,15 @@ public final class VerifyCommand implements Callable<Integer> {
         System.err.println("Reading every row of the source and of the mirror" + sample + "…");
         Verifier.Result result = Verifier.verify(folder.open().config(), percent / 100);
         result.tables().forEach(table -> System.out.println(table.describe()));
+        result.uncompared().forEach(sentence -> System.out.println("NOT COMPARED: " + sentence));
         int different = result.differences().size();
         System.out.printf(
                 "At position %s, %s%s.%n",
                 Joiner.on(" and then ").join(result.positions()),
-                different == 0
-                        ? "the mirror equals the source"
-                        : different + " of " + result.tables().size() + " tables differ",
+                different > 0
+                        ? different + " of " + result.tables().size() + " tables differ"
+                        : result.uncompared().isEmpty() ? "the mirror equals the source" : "the other tables are equal",
                 sample);
-        return different == 0 ? 0 : 1;
+        return different > 0 ? 1 : result.uncompared().isEmpty() ? 0 : 2;
     }
 }

@@ -95,6 +95,8 @@ public final class Settings {
             "source.audit_interval",
             "5s",
             "PostgreSQL: the shortest pause between two samples of rows that the audit compares.");
+    public static final Setting<Duration> SOURCE_AUDIT_PERIOD =
+            duration("source.audit_period", "7d", "PostgreSQL: how often the audit compares all rows of every table.");
 
     // Capture
     public static final Setting<Duration> CAPTURE_INTERVAL =

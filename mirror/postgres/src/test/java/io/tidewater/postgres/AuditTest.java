@@ -35,6 +35,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Differences that the log never told of are found and repaired, and traffic is never taken for one. */
 @Slow
@@ -148,8 +150,47 @@ class AuditTest extends OnEachVersion {
         assertThat(MirrorRig.table(rig.settled(), "users").id()).isEqualTo(users);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.5.0"})
+    void afterAnUpgradeEveryRowIsComparedOnce(String release) throws IOException {
+        int sound = hideOneDeleteInTwoOfThreeLargeTables();
+        ObjectNode old = Json.MAPPER.valueToTree(storedCatalog());
+        old.withObjectProperty("database").remove("audit.period_start");
+        if (release.equals("0.3.0")) {
+            old.retain("next_id", "tables", "database", "pending");
+        }
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(Json.bytes(old));
+        }
+        rig.store.delete(catalogKey());
+        assertThat(rig.store.create(catalogKey(), bytes.toByteArray())).isInstanceOf(CreateResult.Created.class);
+        rig.startCapture();
+
+        awaitRepairs(2);
+        assertThat(MirrorRig.table(rig.assertMirrored(), "sound").id()).isEqualTo(sound);
+        rig.stopCapture();
+        assertThat(storedCatalog().unproven()).contains(Set.of());
+    }
+
     @Test
-    void afterAnUpgradeEveryRowIsComparedOnce() throws IOException {
+    void everyRowIsComparedOnceInEachPeriodAndNotAtEachRestart() throws IOException {
+        int sound = hideOneDeleteInTwoOfThreeLargeTables();
+        rig.startCapture();
+        rig.settled();
+        assertThat(rig.report().gauge("audit_repairs_total").orElse(0)).isZero();
+        rig.stopCapture();
+        assertThat(storedCatalog().unproven()).contains(Set.of());
+
+        rig.set("source.audit_period", "2s");
+        rig.startCapture();
+
+        awaitRepairs(2);
+        assertThat(MirrorRig.table(rig.assertMirrored(), "sound").id()).isEqualTo(sound);
+    }
+
+    /** Leaves capture stopped, with no samples to come, and returns the id of the third table. */
+    private int hideOneDeleteInTwoOfThreeLargeTables() throws IOException {
         rig.set("source.audit_interval", "1h");
         for (String table : List.of("sound", "keyed", "bag")) {
             rig.sql("CREATE TABLE %s (id int %s); INSERT INTO %1$s SELECT generate_series(1, %3$d)"
@@ -159,20 +200,8 @@ class AuditTest extends OnEachVersion {
         int sound = MirrorRig.table(rig.settled(), "sound").id();
         rig.stopCapture();
         rig.unpublished("DELETE FROM keyed WHERE id = 7; DELETE FROM bag WHERE id = 7");
-        ObjectNode old = Json.MAPPER.valueToTree(storedCatalog());
-        var bytes = new ByteArrayOutputStream();
-        try (var out = new GZIPOutputStream(bytes)) {
-            out.write(Json.bytes(old.retain("next_id", "tables", "database", "pending")));
-        }
-        rig.store.delete(catalogKey());
-        assertThat(rig.store.create(catalogKey(), bytes.toByteArray())).isInstanceOf(CreateResult.Created.class);
         rig.expectRepairs();
-        rig.startCapture();
-
-        awaitRepairs(2);
-        assertThat(MirrorRig.table(rig.assertMirrored(), "sound").id()).isEqualTo(sound);
-        rig.stopCapture();
-        assertThat(storedCatalog().unproven()).contains(Set.of());
+        return sound;
     }
 
     @Test
@@ -222,6 +251,7 @@ class AuditTest extends OnEachVersion {
 
     @Test
     void trafficAndMigrationsRaiseNoAlarm() {
+        rig.set("source.audit_period", "1s");
         rig.sql("""
                 CREATE TYPE mood AS ENUM ('calm', 'it''s'); CREATE TABLE hot (id int PRIMARY KEY, n int);
                 CREATE TABLE bag (id int, n int); CREATE TABLE log (id int, n int, f real DEFAULT 'NaN', j json DEFAULT '[1]');

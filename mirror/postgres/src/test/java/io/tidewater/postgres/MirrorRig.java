@@ -434,6 +434,10 @@ final class MirrorRig implements AutoCloseable {
                     .flatMap(source::miscomputed)
                     .as("miscomputed columns")
                     .isEmpty();
+            assertThat(snapshot.tables())
+                    .flatMap(source::misdeclared)
+                    .as("misdeclared columns")
+                    .isEmpty();
         }
     }
 

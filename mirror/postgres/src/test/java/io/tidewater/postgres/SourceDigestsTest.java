@@ -32,6 +32,19 @@ class SourceDigestsTest extends OnEachVersion {
     }
 
     @Test
+    void equalValuesUnderOtherNamesOrTypesDiffer() {
+        rig.sql("CREATE TABLE t AS SELECT 1 AS kept, 2 AS renamed, 3 AS widened");
+        rig.start();
+        Snapshot before = rig.assertMirrored();
+        rig.sql("ALTER TABLE t RENAME renamed TO other; ALTER TABLE t ALTER widened TYPE bigint");
+
+        try (SourceDigests source = SourceDigests.take(rig.config(), SourceDatabase.of(rig.config()))) {
+            assertThat(source.misdeclared(MirrorRig.table(before, "t"))).containsExactly("other", "renamed", "widened");
+            assertThat(source.misdeclared(MirrorRig.table(rig.settled(), "t"))).isEmpty();
+        }
+    }
+
+    @Test
     void ddlSinceTheSnapshotIsToldFromWrites() {
         Map<String, String> changes = Map.of(
                 "dropped", "DROP TABLE dropped",

@@ -18,7 +18,6 @@ import io.tidewater.table.schema.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,29 +42,44 @@ final class Recheck implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
 
+    /** Whether reads of its tables fail until they have been compared. */
+    enum Scope {
+        CLOSED,
+        OPEN;
+
+        static Scope of(MirroredTable table) {
+            return table.unverified().isEmpty() ? OPEN : CLOSED;
+        }
+    }
+
     /** @param files by leaf, those that were read */
     private record Verdict(MirroredTable table, boolean same, Map<Long, Long> files) {}
 
+    private final Scope scope;
     private final Environment environment;
     private final ClusterConfig config;
     private final MirrorCatalog catalog;
     private final Copier.Requests requests;
     private final SourceAuditor.Mirror mirror;
     private final SourceConnections links;
+    private final Misses misses = new Misses();
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("postgres-recheck").factory());
 
     private @Nullable CompletableFuture<List<Verdict>> round;
+    private long roundRevision;
     private long statusRevision;
     private volatile List<String> status = List.of();
     private volatile long dueNanos;
 
     Recheck(
+            Scope scope,
             ClusterConfig config,
             SourceDatabase database,
             MirrorCatalog catalog,
             Copier.Requests requests,
             SourceAuditor.Mirror mirror) {
+        this.scope = scope;
         this.environment = database.environment();
         this.dueNanos = environment.nanoTime();
         this.config = config;
@@ -84,15 +100,17 @@ final class Recheck implements AutoCloseable {
         } else if (round == null && environment.nanoTime() - dueNanos >= 0) {
             dueNanos = environment.nanoTime() + PAUSE.toNanos();
             List<MirroredTable> tables = new ArrayList<>(catalog.unproven());
-            tables.removeIf(table -> catalog.unfinished().containsKey(table.id()));
+            tables.removeIf(
+                    table -> Scope.of(table) != scope || catalog.unfinished().containsKey(table.id()));
+            misses.keepOnly(tables.stream().map(MirroredTable::id).collect(Collectors.toSet()));
             Collections.shuffle(tables); // So that one which always fails keeps no other waiting.
-            tables.sort(Comparator.comparing(table -> table.unverified().isEmpty()));
             if (!tables.isEmpty()) {
+                roundRevision = catalog.revision();
                 round = CompletableFuture.supplyAsync(() -> compare(tables), thread);
                 var _ = round.thenRun(requests::tick);
             }
         }
-        if (statusRevision == catalog.revision()) {
+        if (scope == Scope.OPEN || statusRevision == catalog.revision()) {
             return;
         }
         statusRevision = catalog.revision();
@@ -104,20 +122,22 @@ final class Recheck implements AutoCloseable {
                 .toList();
     }
 
-    /** A sentence on each table that is not served meanwhile. Any thread may ask. */
-    List<String> status() {
-        return status;
+    /** A sentence on each table that is not served meanwhile, or whose comparisons keep failing. Any thread may ask. */
+    Stream<String> status() {
+        return Stream.concat(status.stream(), misses.sentences().stream());
     }
 
-    @SuppressWarnings("ReferenceEquality") // A table that was changed and changed back is equal, but another object.
+    /** It outlasts later DDL, or a large table that often gets a partition would be compared without end. */
     private void judge(Verdict verdict, Consumer<MirroredTable> onDifference) {
-        MirroredTable table = verdict.table();
-        if (table != catalog.find(table.source().oid()).orElse(null)) {
+        MirroredTable compared = verdict.table();
+        MirroredTable table = catalog.find(compared.source().oid()).orElse(null);
+        if (table == null || table.id() != compared.id()) {
             return;
         }
         if (!verdict.same()) {
             onDifference.accept(table);
-        } else if (!catalog.files().wereReplaced(table.source().leaves(), verdict.files())) {
+        } else if (!catalog.wasDoubtedAfter(table, roundRevision)
+                && !catalog.files().wereReplaced(compared.source().leaves(), verdict.files())) {
             catalog.markProven(table);
         }
     }
@@ -149,7 +169,7 @@ final class Recheck implements AutoCloseable {
     }
 
     /** Empty if DDL has come in between, or a hold. */
-    private static Optional<Verdict> compare(
+    private Optional<Verdict> compare(
             MirroredTable table, SourceDigests source, ExactReader reader, Snapshot snapshot) {
         TableSchema schema = Gap.trusting(table.schema());
         if (!snapshot.tables().contains(schema)) {
@@ -160,14 +180,17 @@ final class Recheck implements AutoCloseable {
             if (!same) {
                 source.requireUnchanged(schema);
             }
+            misses.compared(table);
             return Optional.of(new Verdict(table, same, source.files(table.source())));
         } catch (TableChanged _) {
+            misses.missed(table, "It keeps being altered while it is read.");
             return Optional.empty();
-        } catch (ReadException e) {
-            if (e.reason() != ReadException.Reason.INCOMPLETE) {
-                throw e;
+        } catch (RuntimeException e) {
+            if (e instanceof ReadException read && read.reason() == ReadException.Reason.INCOMPLETE) {
+                return Optional.empty();
             }
-            return Optional.empty();
+            misses.missed(table, "Capture's log says why.");
+            throw e;
         }
     }
 

@@ -71,7 +71,11 @@ public final class SourceAuditor implements AutoCloseable {
     private final Duration interval;
     private final SourceConnections links;
     private final LostRows lostRows;
-    private final Recheck recheck;
+    private final AuditSchedule schedule;
+
+    /** Closed tables have their own, so that none waits for the comparison of a large open one. */
+    private final List<Recheck> rechecks;
+
     private final Receipts receipts;
     private final UnseenDdl unseenDdl;
     private final LongAdder comparedRows = new LongAdder();
@@ -112,7 +116,10 @@ public final class SourceAuditor implements AutoCloseable {
         this.lostRows = new LostRows(environment, mirror, catalog);
         this.interval = config.get(Settings.SOURCE_AUDIT_INTERVAL);
         this.links = new SourceConnections(database);
-        this.recheck = new Recheck(config, database, catalog, requests, mirror);
+        this.schedule = new AuditSchedule(catalog, config.get(Settings.SOURCE_AUDIT_PERIOD));
+        this.rechecks = Stream.of(Recheck.Scope.values())
+                .map(scope -> new Recheck(scope, config, database, catalog, requests, mirror))
+                .toList();
         this.receipts = receipts;
         this.unseenDdl = new UnseenDdl(environment, catalog, receipts, requests, queue, this::repairUnseen);
         this.rowCheck = new RowCheck(environment, mirror, requests, comparedRows, misses);
@@ -155,7 +162,8 @@ public final class SourceAuditor implements AutoCloseable {
                 result.ifPresent(this::judge);
             }
         }
-        recheck.step(table -> repair(table, "its rows"));
+        schedule.beforeCommit(environment.now());
+        rechecks.forEach(recheck -> recheck.step(table -> repair(table, "its rows")));
     }
 
     private void start(long endOfCommit) {
@@ -275,7 +283,7 @@ public final class SourceAuditor implements AutoCloseable {
 
     /** A sentence on each table that awaits its comparison or cannot be compared. Any thread may ask this and the counts. */
     public List<String> status() {
-        return Stream.concat(recheck.status().stream(), misses.sentences().stream())
+        return Stream.concat(rechecks.stream().flatMap(Recheck::status), misses.sentences().stream())
                 .toList();
     }
 
@@ -291,6 +299,6 @@ public final class SourceAuditor implements AutoCloseable {
     public void close() {
         thread.shutdownNow();
         links.close();
-        recheck.close();
+        rechecks.forEach(Recheck::close);
     }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Settings;
-import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
@@ -13,6 +12,7 @@ import io.tidewater.postgres.read.GenerationCheck;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
+import io.tidewater.postgres.read.SlotSnapshot;
 import io.tidewater.postgres.read.SourceTableReader;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.read.VisibleTransactions;
@@ -37,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.postgresql.replication.LogSequenceNumber;
 
 /** A snapshot of the database that holds exactly the commits up to a known place in the log, for {@code verify}. */
 public final class SourceDigests implements AutoCloseable {
@@ -65,18 +64,8 @@ public final class SourceDigests implements AutoCloseable {
     /** @param links closing them from another thread ends the wait */
     public static SourceDigests take(ClusterConfig config, SourceConnections links) {
         SourceConnection link = links.connect();
-        try (SourceConnection replication = links.connectForReplication(Map.of())) {
-            String slot = "@mirror@_verify_" + link.number("SELECT pg_backend_pid()");
-            List<String> created = replication.one(
-                    "CREATE_REPLICATION_SLOT " + slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')",
-                    row -> List.of(row.getString("consistent_point"), row.getString("snapshot_name")));
-            link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
-                    + Quoting.literal(created.getLast()));
-            return new SourceDigests(
-                    config,
-                    links.database(),
-                    link,
-                    LogSequenceNumber.valueOf(created.getFirst()).asLong());
+        try {
+            return new SourceDigests(config, links.database(), link, SlotSnapshot.begin(link, links));
         } catch (RuntimeException e) {
             link.close();
             throw e;
@@ -118,13 +107,40 @@ public final class SourceDigests implements AutoCloseable {
         return digests;
     }
 
+    /** A sentence on each table that should be mirrored, but is left out and so has no digest. */
+    public List<String> outOfReach() {
+        return List.copyOf(Installation.outOfReach(link).values());
+    }
+
+    /** The names of the columns that only one side has, or that have another place or type there. */
+    public Set<String> misdeclared(TableSchema mirrored) {
+        return describe(mirrored)
+                .map(source -> MirroredTable.create(0, source, false, textColumns(source, List.of(mirrored))))
+                .stream()
+                .flatMap(table ->
+                        Sets.symmetricDifference(declarations(table.schema()), declarations(mirrored)).stream())
+                .map(Declaration::name)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private record Declaration(int place, String name, ColumnType type) {}
+
+    private static Set<Declaration> declarations(TableSchema table) {
+        return table.sourceColumns().stream()
+                .map(column -> new Declaration(Column.place(column.id()), column.name(), column.type()))
+                .collect(Collectors.toSet());
+    }
+
+    private Optional<SourceTable> describe(TableSchema mirrored) {
+        return oidOf(mirrored).flatMap(oid -> SourceTable.describe(link, oid));
+    }
+
     /**
      * The names of the table's generated columns for which queries would not get the source's values. The log lacks
      * those, so no digest has them.
      */
     public Set<String> miscomputed(TableSchema mirrored) {
-        SourceTable source =
-                oidOf(mirrored).flatMap(oid -> SourceTable.describe(link, oid)).orElse(null);
+        SourceTable source = describe(mirrored).orElse(null);
         if (source == null) {
             return Set.of();
         }

@@ -33,9 +33,9 @@ public record VisibleTransactions(long oldestRunning, long firstUnstarted, Set<I
         return link.one("SELECT pg_export_snapshot()", row -> row.getString(1));
     }
 
-    /** For a transaction that committed. */
+    /** For a transaction that committed. In a slot's snapshot the oldest running one may lie past the first unstarted. */
     public boolean sees(int transaction) {
-        return widen(transaction) < firstUnstarted && !running.contains(transaction);
+        return widen(transaction) < Math.max(oldestRunning, firstUnstarted) && !running.contains(transaction);
     }
 
     /** The log has only the low half of a transaction's id. */

@@ -24,7 +24,6 @@ import io.tidewater.table.schema.SourceZones;
 import io.tidewater.table.schema.TablePartition;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -129,7 +128,10 @@ public final class MirrorCatalog {
     private final LeafFiles files;
     private final Authorship authorship;
     private final TableStates states;
-    private final Set<Integer> unproven = new HashSet<>();
+
+    /** By table id, the revision at which it was last doubted. */
+    private final Map<Integer, Long> unproven = new HashMap<>();
+
     private final UnexplainedFiles unexplainedFiles = new UnexplainedFiles(this);
 
     /** The ids under which open transactions have passed on rows of the tables that they create. */
@@ -161,8 +163,7 @@ public final class MirrorCatalog {
             put(table);
             states.add(table.id(), stored.isPending(table) ? Phase.COPYING : openPhase(table));
         }
-        stored.unproven()
-                .ifPresentOrElse(unproven::addAll, () -> stored.tables().forEach(table -> unproven.add(table.id())));
+        stored.unproven().orElseGet(byId::keySet).forEach(id -> unproven.put(id, revision));
     }
 
     public Stored stored() {
@@ -174,7 +175,7 @@ public final class MirrorCatalog {
                         states.unfinished().stream().filter(states::isClosed).collect(Collectors.toSet())),
                 absentees.stored(),
                 formerNames.stored(),
-                Optional.of(Set.copyOf(unproven)),
+                Optional.of(Set.copyOf(unproven.keySet())),
                 files.stored(byLeaf.keySet()),
                 sightings,
                 authorship.stored(oid -> byOid.containsKey(oid)
@@ -305,13 +306,22 @@ public final class MirrorCatalog {
     public List<MirroredTable> unproven() {
         return unproven.isEmpty()
                 ? List.of()
-                : byOid.values().stream()
-                        .filter(table -> unproven.contains(table.id()))
-                        .toList();
+                : byOid.values().stream().filter(this::isUnproven).toList();
     }
 
     public boolean isUnproven(MirroredTable table) {
-        return unproven.contains(table.id());
+        return unproven.containsKey(table.id());
+    }
+
+    public boolean wasDoubtedAfter(MirroredTable table, long earlierRevision) {
+        return unproven.getOrDefault(table.id(), earlierRevision) > earlierRevision;
+    }
+
+    /** Has every table compared in full. They stay open meanwhile. */
+    public void doubtAll() {
+        revision++;
+        byId.keySet().forEach(id -> unproven.put(id, revision));
+        unexplainedFiles.requireComparisons();
     }
 
     public UnexplainedFiles unexplainedFiles() {
@@ -321,7 +331,7 @@ public final class MirrorCatalog {
     /** Has the table compared in full. Until then, reads that could meet a row of these leaves fail. */
     void doubt(MirroredTable table, Set<Long> leaves) {
         if (!isCopying(table)) {
-            unproven.add(table.id());
+            unproven.put(table.id(), ++revision);
             redefine(table, table.withUnverified(Sets.union(table.unverified(), leaves)));
         } else if (!leaves.isEmpty()) {
             copyAgain(table, "it has a new file, and its rows may have changed");

@@ -117,6 +117,11 @@ public final class UnexplainedFiles {
         truncated.clear();
     }
 
+    /** A truncation that explains a new file no longer spares its table the comparison. */
+    void requireComparisons() {
+        maybeTruncated.clear();
+    }
+
     /** It has been compared, or is gone. */
     void forget(MirroredTable table) {
         maybeTruncated.remove(table.id());
