@@ -12,4 +12,4 @@
 
 **Cost.** With exclusions, `uninstall` fails if it cannot write to the folder. Dropping the slot still frees writes. An `install` from another folder has only the bucket's record.
 
-**The try to break it.** A tester (a model) interrupted `uninstall` and ran `up`, which ignored the file and published both. `up` now refuses while the file and the installation both exist, and names `postgres install`. `InstallIT.upRefusesAfterAnUninstallThatDidNotEnd` covers that. It was not run without the change, which has had no independent try. `start`, and a capture node on another host, still do not look at the file.
+**The try to break it.** A tester (a model) interrupted `uninstall` and ran `up`, which ignored the file and published both. `up` now refuses while the file and the installation both exist, and names `postgres install`. `InstallIT.upRefusesAfterAnUninstallThatDidNotEnd` covers that. It was not run without the change, which has had no independent try. [Capture itself](capture-ran-after-half-an-uninstall.md) came to refuse too.

@@ -15,4 +15,4 @@ Temporary objects do not count.
 
 The outside check `uninstall-drops-the-owners-objects` holds.
 
-**Tried to break it.** A tester (a model) used the schema in a policy, a function's SQL body, a column's type, a domain's default and a cast. On 18 `uninstall` refused each time. A table that a superuser creates inside Tidewater's schema is dropped with it.
+**Tried to break it.** A tester (a model) used the schema in a policy, a function's SQL body, a column's type, a domain's default and a cast. On 18 `uninstall` refused each time. It found that [a table inside Tidewater's schema](uninstall-dropped-a-table-in-its-schema.md) was still dropped.

@@ -162,8 +162,7 @@ public final class PostgresMirror {
     public static void up(LocalCluster cluster) {
         if (new PartingRecord(cluster.dir()).exists()
                 && ask(cluster.config(), Installation::exists).orElse(false)) {
-            throw new UserError(
-                    "`postgres uninstall` has been run, so the database may have forgotten what is withheld. Run `tidewater postgres install` first.");
+            throw PartingRecord.awaitsInstall();
         }
         if (awaitsRestart(cluster.config())) {
             stopCapture(cluster);

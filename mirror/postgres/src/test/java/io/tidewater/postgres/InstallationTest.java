@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Installation;
@@ -21,7 +22,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -112,13 +117,64 @@ class InstallationTest extends OnEachVersion {
         rig.start();
         String position = SourceDatabase.of(rig.config()).name() + ".current_position()";
         rig.sql("CREATE VIEW seen AS SELECT #; CREATE TABLE receipts (at bigint DEFAULT #)".replace("#", position));
+        String stray = SourceDatabase.of(rig.config()).name() + ".stray";
+        rig.sql("CREATE TABLE %s AS SELECT 1".formatted(stray));
         List<String> before = rig.query(FOOTPRINT);
         try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             assertThatThrownBy(() -> Installation.uninstall(link, _ -> {}))
-                    .hasMessageContainingAll("view public.seen", "column at of table public.receipts");
+                    .hasMessageContainingAll(
+                            "view public.seen", "column at of table public.receipts", "table " + stray);
         }
         assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
-        rig.sql("DROP VIEW seen; ALTER TABLE receipts ALTER at DROP DEFAULT");
+        rig.sql("DROP VIEW seen; ALTER TABLE receipts ALTER at DROP DEFAULT; DROP TABLE " + stray);
+    }
+
+    @Test
+    void ddlThatRunsDuringAnUninstallSucceeds() {
+        var done = new AtomicBoolean();
+        List<CompletableFuture<Void>> sessions = Stream.generate(() -> CompletableFuture.runAsync(
+                        () -> {
+                            try (SourceConnection link =
+                                    SourceDatabase.of(rig.config()).connect()) {
+                                while (!done.get()) {
+                                    link.run("CREATE TEMP TABLE scratch ON COMMIT DROP AS SELECT 1");
+                                }
+                            }
+                        },
+                        Environment.SYSTEM.io()))
+                .limit(3)
+                .toList();
+        try {
+            for (int round = 0; round < 3; round++) {
+                rig.install();
+                try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+                    Installation.uninstall(link, _ -> {});
+                }
+            }
+        } finally {
+            done.set(true);
+        }
+        assertThatCode(() -> sessions.forEach(CompletableFuture::join)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void captureMirrorsNothingAfterAnUninstallThatDidNotEnd() throws Exception {
+        rig.sql("CREATE TABLE users (id int PRIMARY KEY, password text); CREATE TABLE busy (id int)");
+        rig.set("source.exclude_columns", "users.password");
+        rig.start();
+        rig.stopCapture();
+        try (SourceConnection locker = SourceDatabase.of(rig.config()).connect();
+                SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            locker.run("BEGIN; LOCK public.busy");
+            assertThatThrownBy(() -> Installation.uninstall(link, _ -> {
+                        throw new CancellationException();
+                    }))
+                    .isInstanceOf(CancellationException.class);
+        }
+
+        rig.startCapture();
+
+        rig.awaitProblem("Run `tidewater postgres install` first");
     }
 
     @Test

@@ -4,7 +4,7 @@ import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.SourceConnection;
 import java.util.List;
 
-/** The application's own objects that use what is installed, such as a view of {@code current_position()}. */
+/** The application's own objects that use what is installed, such as a view of {@code current_position()}, or lie in its schema. */
 public final class Dependents {
     /** A temporary object ends with its session anyway. */
     private static final String NAMES = """
@@ -14,13 +14,31 @@ public final class Dependents {
               UNION ALL SELECT tableoid, oid FROM pg_class WHERE relnamespace = n.oid
               UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = n.oid) own(catalog, object)
               JOIN pg_depend ON (refclassid, refobjid) = (catalog, object), pg_identify_object_as_address(classid, objid, 0)
-            WHERE nspname = '@mirror@' AND deptype = 'n' AND object_names[1] !~ '^(@mirror@|pg_temp[_0-9]*)([.]|$)' ORDER BY 1""";
+            WHERE nspname = '@mirror@' AND deptype = 'n' AND object_names[1] !~ '^(@mirror@|pg_temp[_0-9]*)([.]|$)'
+            UNION SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE nspname = '@mirror@' AND relkind NOT IN ('i', 'I', 'c') AND relname <> ALL (?::text[]) ORDER BY 1""";
+
+    /** Of all releases. */
+    private static final String[] OWN_RELATIONS = {
+        "at_commit",
+        "commit_hook",
+        "excluded_columns",
+        "findings",
+        "former_identities",
+        "history",
+        "publication_lock",
+        "receipts",
+        "scratch",
+        "secret",
+        "settings",
+        "view_locks"
+    };
 
     private Dependents() {}
 
     /** @throws UserError with their names, since uninstalling would drop them too */
     public static void requireNone(SourceConnection link) {
-        List<String> names = link.query(NAMES, row -> row.getString(1));
+        List<String> names = link.query(NAMES, row -> row.getString(1), (Object) OWN_RELATIONS);
         if (!names.isEmpty()) {
             throw new UserError(link.named("These use Tidewater's schema @mirror@, and would be dropped with it:")
                     + "%n  - %s%nChange or drop them, and uninstall again.".formatted(String.join("\n  - ", names)));

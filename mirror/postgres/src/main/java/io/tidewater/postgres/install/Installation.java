@@ -38,6 +38,9 @@ public final class Installation {
 
     private static final String OWN_TABLES = "Tidewater's own tables";
 
+    /** The schema's comment from the start of an uninstall until the next install. */
+    private static final String LEAVING = "Tidewater, being uninstalled";
+
     /** In the order in which they are run. Running them again changes nothing. */
     private static final List<String> SCRIPTS = List.of(
             "schema",
@@ -124,9 +127,11 @@ public final class Installation {
         if (!hasEventTriggers(link)) {
             return;
         }
+        if (Exclusions.areSet(config) && hasLabel(link, LEAVING)) {
+            throw PartingRecord.awaitsInstall();
+        }
         InstalledSettings.requireMatches(link, config, earlier);
-        if (link.test("SELECT obj_description('@mirror@'::regnamespace, 'pg_namespace') = ?", label(link))
-                && isIntact(link)) {
+        if (hasLabel(link, label(link)) && isIntact(link)) {
             inTransaction(link, () -> {
                 check.run();
                 configure(link, config);
@@ -144,7 +149,15 @@ public final class Installation {
     static void installInTransaction(SourceConnection link, ClusterConfig config) {
         installFunctions(link, () -> configure(link, config));
         link.run(link.named(script("event-triggers")));
-        link.run(link.named("COMMENT ON SCHEMA @mirror@ IS '%s'".formatted(label(link))));
+        setLabel(link, label(link));
+    }
+
+    private static boolean hasLabel(SourceConnection link, String label) {
+        return link.test("SELECT obj_description('@mirror@'::regnamespace, 'pg_namespace') = ?", label);
+    }
+
+    private static void setLabel(SourceConnection link, String label) {
+        link.run(link.named("COMMENT ON SCHEMA @mirror@ IS '%s'".formatted(label)));
     }
 
     private static void installFunctions(SourceConnection link, Runnable configure) {
@@ -312,12 +325,17 @@ public final class Installation {
                 () -> installFunctions(link, () -> {
                     InstalledSettings.NOTHING.record(link);
                     link.update("SELECT @mirror@.fit_privileges()");
+                    setLabel(link, LEAVING);
                 }));
         link.run(SHORT_LOCK_WAITS);
         tables(link).forEach(table -> prepare(link, table, onWait));
         unrestorable(link)
                 .forEach(statement -> tell.accept(
                         "A table is out of reach, and keeps its replica identity. As its owner, run: " + statement));
+        // A trigger that has fired, or that a transaction has yet to hear is gone, must still find its tables.
+        inTransaction(link, () -> onWait.accept(OWN_TABLES), () -> link.run(link.named(script("silence"))));
+        OpenTransactions.outlast(
+                link, process -> tell.accept("Waiting for the transaction of process %d to end.".formatted(process)));
         inTransaction(link, () -> onWait.accept(OWN_TABLES), () -> {
             Dependents.requireNone(link); // The waits may have been long.
             // The event triggers go with their function, whoever owns them.

@@ -33,6 +33,12 @@ public final class PartingRecord {
         return Files.exists(file);
     }
 
+    /** The refusal to mirror between the start of an uninstall and the next install. */
+    public static UserError awaitsInstall() {
+        return new UserError(
+                "`postgres uninstall` has been run, so the database may have forgotten what is withheld. Run `tidewater postgres install` first.");
+    }
+
     /** Comes before an uninstall. One that was interrupted has left no pattern, so its file stays. */
     public void save(SourceConnection link) {
         if (!Installation.has(link, "remember")

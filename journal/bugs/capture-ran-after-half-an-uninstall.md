@@ -1,0 +1,9 @@
+# Capture ran after half an uninstall, and could publish what had been withheld
+
+**Found by** an independent tester (a model), reading what [an earlier fix](uninstall-forgot-what-was-withheld.md) had left.
+
+**Cause.** Only `up` looked for the file that an uninstall leaves. `start`, or a node on another host, installed everything again without that record.
+
+**Fix.** The transaction that begins an uninstall marks the schema. While it has that mark, capture with any exclusion refuses to resume, and names `postgres install`.
+
+**Test.** `InstallationTest.captureMirrorsNothingAfterAnUninstallThatDidNotEnd` fails without it.
