@@ -1,6 +1,5 @@
 package io.tidewater.cli.node;
 
-import org.junit.jupiter.api.Test;
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,7 +62,9 @@ class AdminServerTest {
     private static HttpServer listen(Path directory) {
         var config = ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of());
         var context = new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM);
-        return new AdminServer(context, () -> new NodeReport(true, false, List.of()), () -> false, new MirrorFigures(config)).listen(context);
+        return new AdminServer(
+                        context, () -> new NodeReport(true, false, List.of()), () -> false, new MirrorFigures(config))
+                .listen(context);
     }
 
     private static SocketChannel send(HttpServer server, String text) throws IOException {

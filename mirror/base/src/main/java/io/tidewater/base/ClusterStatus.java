@@ -1,7 +1,7 @@
 package io.tidewater.base;
 
-import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -26,7 +26,7 @@ public record ServerFolder(Path path, List<String> asOwner) {
         if (!isRoots(made)) {
             return new ServerFolder(made, List.of("setpriv", "--no-new-privs"));
         }
-        Path path = Files.move(made, shelterIn(made.getParent()).resolve(made.getFileName()));
+        Path path = Files.move(made, shelterBeside(made).resolve(made.getFileName()));
         Files.setOwner(
                 path, path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
         String user = Files.getAttribute(path, "unix:uid").toString();
@@ -42,8 +42,8 @@ public record ServerFolder(Path path, List<String> asOwner) {
                         "--clear-groups"));
     }
 
-    private static Path shelterIn(Path parent) throws IOException {
-        Path shelter = Files.createDirectories(parent.resolve("tidewater-root"));
+    private static Path shelterBeside(Path folder) throws IOException {
+        Path shelter = Files.createDirectories(folder.resolveSibling("tidewater-root"));
         if (!isRoots(shelter)) {
             throw new IOException("%s belongs to another account. Delete it.".formatted(shelter));
         }

@@ -215,7 +215,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     public void register(Metrics metrics) {
         metrics.watch(Gauges.STORE_REQUESTS, requests::sum);
-        metrics.watch(Gauges.STORE_SILENCE_SECONDS, () -> Duration.ofNanos(System.nanoTime() - answeredNanos).toSeconds());
+        metrics.watch(
+                Gauges.STORE_SILENCE_SECONDS,
+                () -> Duration.ofNanos(System.nanoTime() - answeredNanos).toSeconds());
         metrics.watch(Gauges.OBJECTS_CREATED, objectsCreated::sum);
         metrics.watch(Gauges.BYTES_CREATED, bytesCreated::sum);
     }

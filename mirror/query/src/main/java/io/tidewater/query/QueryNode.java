@@ -1,6 +1,5 @@
 package io.tidewater.query;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
@@ -40,6 +39,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Follows the mirror in the store, and answers SQL about it over the PostgreSQL protocol. */
@@ -77,7 +77,8 @@ public final class QueryNode implements Node {
         engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
-        Supplier<ClusterStatus> status = Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE);
+        Supplier<ClusterStatus> status =
+                Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE);
         users = new Users(
                 context.config().secret(Secret.OWNER_PASSWORD),
                 new AccessStore(store, context.environment()),
@@ -86,14 +87,7 @@ public final class QueryNode implements Node {
                 context.environment(),
                 context.get(Settings.QUERY_ACCESS_TIMEOUT),
                 context.get(Settings.QUERY_SOURCE_ACCESS_TIMEOUT));
-        backend = new QueryBackend(
-                context,
-                mirror,
-                engine,
-                shapes,
-                users,
-                peers,
-status);
+        backend = new QueryBackend(context, mirror, engine, shapes, users, peers, status);
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port())
                         .withTls(Tls.forUsers(context))

@@ -81,7 +81,8 @@ public final class ShapedNode implements AutoCloseable {
                         new Users(
                                 "owner",
                                 new AccessStore(new MemoryStore(), Environment.SYSTEM),
-                                mirror, () -> Duration.ZERO,
+                                mirror,
+                                () -> Duration.ZERO,
                                 Environment.SYSTEM,
                                 Duration.ofMinutes(1),
                                 Duration.ofMinutes(1)),

@@ -1,10 +1,10 @@
 package io.tidewater.query.server;
 
-import java.util.function.Supplier;
 import io.tidewater.base.Environment;
 import io.tidewater.follow.Mirror;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Tells a store that is away for everybody from one that only this node cannot reach. */
 final class Standstill {
@@ -42,7 +42,8 @@ final class Standstill {
         Duration still = mirror.sinceNewEntry();
         return still.compareTo(duration) >= 0
                 && unanswered().minus(still).compareTo(SLACK) <= 0
-                && mirror.report().serving() && writersLostItToo();
+                && mirror.report().serving()
+                && writersLostItToo();
     }
 
     private boolean writersLostItToo() {

@@ -85,8 +85,14 @@ final class OwnerNodes implements AutoCloseable {
         final MemoryStore store = new MemoryStore();
         final AccessStore access = new AccessStore(store, Environment.SYSTEM);
         final MirrorFollower mirror = history.follower();
-        final Users users =
-                new Users(PASSWORD, access, mirror, () -> Duration.ZERO, Environment.SYSTEM, Duration.ofHours(1), Duration.ofDays(36_500));
+        final Users users = new Users(
+                PASSWORD,
+                access,
+                mirror,
+                () -> Duration.ZERO,
+                Environment.SYSTEM,
+                Duration.ofHours(1),
+                Duration.ofDays(36_500));
         final QueryBackend backend;
         volatile Health health = Health.PROMPT;
         volatile Optional<Standing.Duty> duty = Optional.empty();

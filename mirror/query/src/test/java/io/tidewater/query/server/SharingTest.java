@@ -334,7 +334,13 @@ class SharingTest {
     void aLoginDoesNotWaitOutASilentStore() {
         addUser("ana", ALL_TABLES);
         var users = new Users(
-                "owner", server.access, server.mirror, () -> Duration.ZERO, Environment.SYSTEM, Duration.ofHours(1), Duration.ofHours(1));
+                "owner",
+                server.access,
+                server.mirror,
+                () -> Duration.ZERO,
+                Environment.SYSTEM,
+                Duration.ofHours(1),
+                Duration.ofHours(1));
         users.refresh();
         var back = new CompletableFuture<FaultyStore.Fault>();
         server.wayToStore.follow((_, _) -> back.join());
@@ -352,7 +358,8 @@ class SharingTest {
         var users = new Users(
                 "owner",
                 new AccessStore(server.wayToStore, Environment.SYSTEM),
-                server.mirror, () -> Duration.ZERO,
+                server.mirror,
+                () -> Duration.ZERO,
                 server.accessClock,
                 Duration.ofMinutes(1),
                 Duration.ofMinutes(1));
@@ -413,7 +420,9 @@ class SharingTest {
             server.accessClock.sleep(Duration.ofMinutes(1));
             server.silenceAtWriters.set(Duration.ofMinutes(1));
             server.users.refresh();
-            assertThat(failure(session, "SELECT count(*) FROM numbers")).as("in a later outage").isEqualTo("57P03");
+            assertThat(failure(session, "SELECT count(*) FROM numbers"))
+                    .as("in a later outage")
+                    .isEqualTo("57P03");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.query.server;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.base.ClusterConfig;
@@ -35,6 +34,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 
 /** A query node's sessions and engine over a {@link ScriptedMirror}. */
@@ -51,7 +51,8 @@ final class TestServer implements AutoCloseable {
 
     final ScriptedMirror mirror = new ScriptedMirror(accessClock);
     final AtomicReference<Duration> silenceAtWriters = new AtomicReference<>(Duration.ZERO);
-    final Users users = new Users(PASSWORD, access, mirror, silenceAtWriters::get, accessClock, Duration.ofMinutes(1), Duration.ofMinutes(1));
+    final Users users = new Users(
+            PASSWORD, access, mirror, silenceAtWriters::get, accessClock, Duration.ofMinutes(1), Duration.ofMinutes(1));
     final QueryEngine engine;
     final Metrics metrics;
 

@@ -198,7 +198,10 @@ class MirrorIT {
                 "--user-data-dir=" + profile,
                 "--virtual-time-budget=3000",
                 "--dump-dom",
-                "http://tidewater:%s@%s/login".formatted(cluster.addresses().variables().get("TIDEWATER_STATUS_PASSWORD"), cluster.addresses().statusPage().getAuthority())));
+                "http://tidewater:%s@%s/login"
+                        .formatted(
+                                cluster.addresses().variables().get("TIDEWATER_STATUS_PASSWORD"),
+                                cluster.addresses().statusPage().getAuthority())));
         if (System.getProperty("user.name").equals("root")) {
             browser.add("--no-sandbox");
         }
