@@ -3,6 +3,8 @@ package io.tidewater.dialect.pushdown;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
@@ -13,6 +15,14 @@ import java.util.function.BiPredicate;
 
 /** Follows some columns of tables through a query, to the slots that have their very values. */
 final class ChosenColumns {
+    private static final Set<AggregateFunction> PICKING = Set.of(
+            AggregateFunction.MIN,
+            AggregateFunction.MAX,
+            AggregateFunction.LAG,
+            AggregateFunction.LEAD,
+            AggregateFunction.FIRST_VALUE,
+            AggregateFunction.LAST_VALUE);
+
     record Column(Plan.Scan scan, Relation.Attribute attribute) {}
 
     private final SetMultimap<Slot, Column> columns = HashMultimap.create();
@@ -29,9 +39,18 @@ final class ChosenColumns {
 
     /** A union can give one value several. */
     Set<Column> of(Expr value) {
-        return ScanConditions.slotOf(value)
-                .map(slot -> Set.copyOf(columns.get(slot)))
-                .orElse(Set.of());
+        return switch (value) {
+            case Aggregate call
+            when PICKING.contains(call.function()) && call.arguments().size() == 1 ->
+                of(call.arguments().getFirst());
+            case Expr.Subquery subquery
+            when subquery.form() == Expr.Subquery.Form.SCALAR ->
+                of(subquery.query().slots().getFirst());
+            default ->
+                ScanConditions.slotOf(value)
+                        .map(slot -> Set.copyOf(columns.get(slot)))
+                        .orElse(Set.of());
+        };
     }
 
     boolean has(Expr value) {
@@ -47,9 +66,7 @@ final class ChosenColumns {
             select.outputs().forEach(output -> columns.putAll(output.slot(), of(output.value())));
         } else if (step instanceof Plan.Grouping grouping) {
             grouping.keys().forEach(key -> columns.putAll(key.slot(), of(key.value())));
-            grouping.aggregates()
-                    .forEach(total ->
-                            Pushdown.picked(total).ifPresent(value -> columns.putAll(total.slot(), of(value))));
+            grouping.aggregates().forEach(total -> columns.putAll(total.slot(), of(total.value())));
         } else if (step instanceof Plan.Reference reference) {
             for (int i = 0; i < reference.slots().size(); i++) {
                 columns.putAll(

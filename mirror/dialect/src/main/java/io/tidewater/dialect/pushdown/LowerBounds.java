@@ -11,22 +11,28 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Finds the lower bounds of chosen columns that no scan is told of: those that come from other rows, those of another
- * type, those of an expression, and those above a step such as a window. Each gets a query for its least value. One that comes from the chosen columns' own tables is no bound.
+ * type, those of an expression, and those above a step such as a window. Each gets a query for its least value.
+ *
+ * <p>While a column has watched ranges and its scan no start, every test of it anywhere in the query must be understood: as a
+ * bound, as a monotonic formula, or as a comparison between rows. Any other is refused.
  */
 public final class LowerBounds {
     private static final Operation FLOOR = Operation.sql("floor_bound", "TRY_CAST(floor($0) AS BIGINT)");
@@ -35,13 +41,34 @@ public final class LowerBounds {
 
     private static final Operation LEAST_ELEMENT = Operation.sql("least_element", "list_min($0)");
 
+    /** The functions that compare their arguments with each other. */
+    private static final Set<String> CHOOSING = Set.of("greatest", "least");
+
+    /** And those that compare in other ways, without giving a truth value. */
+    private static final Set<String> CLASSIFYING = Set.of("sign", "abs", "abs($0)", "width_bucket");
+
     /**
-     * @param plain whether it compares the column itself with a value that is known before the run
+     * @param conjunctOf the step whose rows must all pass it, if it is plain: it compares the column itself with a value that is known before the run
      * @param least gives at most one row, with an integer or a timestamp
      */
-    public record Bound(Plan.Scan scan, int columnId, boolean inclusive, boolean plain, Plan.Select least) {}
+    public record Bound(
+            Plan.Scan scan, int columnId, boolean inclusive, Optional<Plan> conjunctOf, Plan.Select least) {}
+
+    /** Where a test stands. */
+    private sealed interface Place {
+        /** All rows of the step pass it. */
+        record Conjunct(Plan step) implements Place {}
+
+        /** It is one of the ways to pass a condition, or the filter of an aggregate. */
+        record Branch() implements Place {}
+
+        /** Its outcome is a value, so that either outcome may be what picks the rows. */
+        record Operand() implements Place {}
+    }
 
     private final ChosenColumns chosen;
+    private final ColumnFormulas formulas;
+    private final BiFunction<Relation.Table, Relation.Attribute, List<Range<Long>>> watched;
     private final boolean wantsPlain;
     private final List<Plan> steps = new ArrayList<>();
 
@@ -50,17 +77,22 @@ public final class LowerBounds {
 
     private final List<Bound> found = new ArrayList<>();
 
-    /** Conditions that may hold from some value of a chosen column on, though they do not compare the column itself. */
-    private final List<Expr> indirect = new ArrayList<>();
+    /** The scans whose rows count only from a bound on. */
+    private final Set<Plan.Scan> begun = new HashSet<>();
 
-    /** The values that have a bound of their own. */
-    private final List<Expr> bounded = new ArrayList<>();
+    private final Set<Expr> searched = new HashSet<>();
+    private final List<Runnable> doubts = new ArrayList<>();
 
     private LowerBounds(
-            Plan.Select query, BiPredicate<Relation.Table, Relation.Attribute> isChosen, boolean wantsPlain) {
+            Plan.Select query,
+            BiPredicate<Relation.Table, Relation.Attribute> isChosen,
+            BiFunction<Relation.Table, Relation.Attribute, List<Range<Long>>> watched,
+            boolean wantsPlain) {
+        this.watched = watched;
         this.wantsPlain = wantsPlain;
         chosen = new ChosenColumns(query, isChosen);
         query.walk(steps::add);
+        formulas = new ColumnFormulas(steps, chosen);
         steps.stream()
                 .filter(Plan::isCorrelated)
                 .flatMap(LowerBounds::outputs)
@@ -71,64 +103,177 @@ public final class LowerBounds {
     /**
      * @param watched an expression cannot be solved for its column, so its bound is found only within these ranges, as their upper end
      * @param wantsPlain whether to find the plain bounds too, since a scan may not have been told of them
-     * @throws PgException if the least value of one cannot be computed by itself
+     * @throws PgException if the least value of one cannot be computed by itself, or a test is not understood
      */
     public static List<Bound> in(
             Plan.Select query,
             BiPredicate<Relation.Table, Relation.Attribute> isChosen,
             BiFunction<Relation.Table, Relation.Attribute, List<Range<Long>>> watched,
             boolean wantsPlain) {
-        var bounds = new LowerBounds(query, isChosen, wantsPlain);
-        bounds.steps.stream()
-                .flatMap(step -> Stream.concat(conditions(step), outputs(step).flatMap(it -> filters(it.value()))))
-                .distinct()
-                .forEach(each -> bounds.search(each, false));
-        var formulas = new ColumnFormulas(bounds.steps, bounds.chosen);
-        List<Plan.Scan> begun = bounds.bounded.stream()
-                .flatMap(formulas::of)
-                .map(ColumnFormulas.Formula::scan)
-                .toList();
-        bounds.indirect.stream()
-                .flatMap(formulas::of)
-                .filter(test -> !begun.contains(test.scan()))
-                .forEach(
-                        test -> bounds.noteTurns(test, watched.apply(test.scan().table(), test.column())));
+        var bounds = new LowerBounds(query, isChosen, watched, wantsPlain);
+        // These come first, since they tell which scans have a start.
+        for (Plan step : bounds.steps) {
+            conditions(step)
+                    .filter(bounds::comparesColumn)
+                    .forEach(test -> bounds.search(test, false, new Place.Conjunct(step)));
+        }
+        bounds.steps.forEach(bounds::searchRest);
+        bounds.doubts.forEach(Runnable::run);
         return bounds.found;
     }
 
-    private void search(Expr condition, boolean negated) {
-        List<Expr> parts = condition.children();
-        if (condition.isCallOf(Core.AND) || condition.isCallOf(Core.OR) || condition.isCallOf(Core.NOT)) {
-            parts.forEach(term -> search(term, negated != condition.isCallOf(Core.NOT)));
-        } else if (condition instanceof Expr.Subquery(var form, Plan.Select rows, Expr operand, Comparison comparison)
-                && form == Expr.Subquery.Form.ANY) {
-            search(
-                    comparison.apply(
-                            operand, negated ? greatestOf(rows) : rows.slots().getFirst()),
-                    negated);
-        } else if (condition.isCallOf(Core.IN)) {
-            parts.stream().skip(1).forEach(each -> search(Comparison.EQUAL.apply(parts.getFirst(), each), negated));
-        } else if (condition.isCallOf(Core.IN_ARRAY)) {
-            Expr least = Call.of(LEAST_ELEMENT, parts.getLast().type().scalar(), parts.getLast());
-            search(Comparison.EQUAL.apply(parts.getFirst(), least), negated);
-        } else {
-            Comparison.of(condition)
-                    .ifPresentOrElse(
-                            it -> compare(parts.getFirst(), negated ? it.negated() : it, parts.getLast()),
-                            () -> indirect.add(negated ? Core.not(condition) : condition));
+    private boolean comparesColumn(Expr test) {
+        return Comparison.of(test).isPresent()
+                && test.children().stream().anyMatch(side -> !columnsOf(side).isEmpty());
+    }
+
+    private void searchRest(Plan step) {
+        List<Expr> conditions = conditions(step).toList();
+        conditions.stream()
+                .filter(test -> !comparesColumn(test))
+                .forEach(test -> search(test, false, new Place.Branch()));
+        step.expressions().stream().skip(conditions.size()).forEach(this::searchValue);
+        if (step instanceof Plan.Combination both && both.operator() != Query.SetOperator.UNION) {
+            refuse(formulas.origins(both.slots()));
         }
     }
 
-    private void compare(Expr left, Comparison comparison, Expr right) {
-        if (!columnsOf(left).isEmpty() || !columnsOf(right).isEmpty()) {
-            note(left, comparison, right);
-            note(right, comparison.mirrored(), left);
-        } else if (comparison == Comparison.EQUAL) {
-            indirect.add(Comparison.AT_LEAST.apply(left, right));
-            indirect.add(Comparison.AT_MOST.apply(left, right));
-        } else if (comparison.needsOrder()) {
-            indirect.add(comparison.apply(left, right));
+    private void searchValue(Expr value) {
+        if (!searched.add(value)) {
+            return;
+        } else if (value instanceof Aggregate call) {
+            search(call.clauses().filter(), false, new Place.Branch());
+            call.children().stream()
+                    .filter(part -> !part.equals(call.clauses().filter()))
+                    .forEach(this::searchValue);
+        } else if (value instanceof Expr.Each each) {
+            searchValue(each.array());
+            if (each.body().contains(part -> part.type().is(Kind.BOOL) && !part.isCallOf(Core.IS_NULL))) {
+                each.parts().forEach(part -> refuse(formulas.origins(part)));
+            }
+        } else if (value.type().is(Kind.BOOL)) {
+            search(value, false, new Place.Operand());
+            search(value, true, new Place.Operand());
+        } else {
+            List<Expr> parts = value.children();
+            parts.forEach(this::searchValue);
+            String name = value instanceof Call call ? ColumnFormulas.name(call) : "";
+            if (CHOOSING.contains(name) && parts.size() == 2) {
+                compare(parts.getFirst(), Comparison.GREATER, parts.getLast(), new Place.Operand());
+                compare(parts.getFirst(), Comparison.LESS, parts.getLast(), new Place.Operand());
+            } else if (CHOOSING.contains(name) || CLASSIFYING.contains(name)) {
+                refuse(formulas.origins(parts));
+            }
         }
+    }
+
+    private void search(Expr condition, boolean negated, Place place) {
+        List<Expr> parts = condition.children();
+        if (condition.isCallOf(Core.AND) || condition.isCallOf(Core.OR) || condition.isCallOf(Core.NOT)) {
+            parts.forEach(term -> search(term, negated != condition.isCallOf(Core.NOT), place));
+        } else if (condition.isCallOf(Core.IS_DISTINCT) && parts.getLast().equals(Core.TRUE)) {
+            search(parts.getFirst(), !negated, place);
+        } else if (condition instanceof Aggregate) {
+            searchValue(condition);
+        } else if (parts.size() == 1
+                && parts.getFirst() instanceof Expr.Each each
+                && ordering(each.body()).isPresent()) {
+            searchValue(each.array());
+            refuse(formulas.origins(each.array()));
+            Call test = ordering(each.body()).orElseThrow();
+            ifExposed(
+                    formulas.origins(test.children()),
+                    () -> formulas.ofCall(test)
+                            .orElseThrow(LowerBounds::notUnderstood)
+                            .forEach(
+                                    inner -> noteTurns(inner.within(negated ? Core.not(condition) : condition, test))));
+        } else {
+            parts.forEach(this::searchValue);
+            searchTest(condition, negated, place);
+        }
+    }
+
+    /** The comparison that ANY or ALL makes with each element of an array. */
+    private static Optional<Call> ordering(Expr body) {
+        Expr test = body.isCallOf(Core.NOT) ? body.children().getFirst() : body;
+        return Comparison.of(test).filter(Comparison::needsOrder).map(_ -> (Call) test);
+    }
+
+    private void searchTest(Expr test, boolean negated, Place place) {
+        List<Expr> parts = test.children();
+        Comparison equality = negated ? Comparison.NOT_EQUAL : Comparison.EQUAL;
+        if (test instanceof Expr.Subquery(var form, Plan.Select rows, Expr operand, Comparison comparison)
+                && form == Expr.Subquery.Form.ANY) {
+            Slot value = rows.slots().getFirst();
+            compare(
+                    operand,
+                    negated ? comparison.negated() : comparison,
+                    negated && formulas.origins(value).isEmpty() ? greatestOf(rows) : value,
+                    place);
+        } else if (test.isCallOf(Core.IN)) {
+            parts.stream().skip(1).forEach(each -> compare(parts.getFirst(), equality, each, place));
+        } else if (test.isCallOf(Core.IN_ARRAY)) {
+            compare(
+                    parts.getFirst(),
+                    equality,
+                    Call.of(LEAST_ELEMENT, parts.getLast().type().scalar(), parts.getLast()),
+                    place);
+        } else if (test.isCallOf(Core.IS_DISTINCT)) {
+            compare(parts.getFirst(), equality.negated(), parts.getLast(), place);
+        } else if (!test.isCallOf(Core.IS_NULL)) {
+            Comparison.of(test)
+                    .ifPresentOrElse(
+                            it -> compare(parts.getFirst(), negated ? it.negated() : it, parts.getLast(), place),
+                            () -> refuse(formulas.origins(parts)));
+        }
+    }
+
+    private void compare(Expr left, Comparison comparison, Expr right, Place place) {
+        List<Expr> sides = List.of(left, right);
+        Set<ChosenColumns.Column> origins = formulas.origins(sides);
+        boolean isBetweenRows = comparison.needsOrder()
+                ? formulas.areOneColumn(sides)
+                : sides.stream().allMatch(chosen::has);
+        if (origins.isEmpty() || isBetweenRows || comparison == Comparison.NOT_EQUAL) {
+            return;
+        } else if (sides.stream().noneMatch(side -> formulas.origins(side).isEmpty())) {
+            refuse(origins);
+        } else if (sides.stream().anyMatch(side -> columnsOf(side).equals(origins))) {
+            note(left, comparison, right, place);
+            note(right, comparison.mirrored(), left, place);
+        } else if (comparison == Comparison.EQUAL) {
+            compare(left, Comparison.AT_LEAST, right, place);
+            compare(left, Comparison.AT_MOST, right, place);
+        } else {
+            ifExposed(
+                    origins,
+                    () -> formulas.ofCall((Call) comparison.apply(left, right))
+                            .orElseThrow(LowerBounds::notUnderstood)
+                            .forEach(this::noteTurns));
+        }
+    }
+
+    /** Runs it in the end, if a read of one of the columns could pass a watched range unnoticed. */
+    private void ifExposed(Set<ChosenColumns.Column> columns, Runnable check) {
+        if (wantsPlain && !columns.isEmpty()) {
+            doubts.add(() -> {
+                if (columns.stream()
+                        .anyMatch(column -> !begun.contains(column.scan())
+                                && !rangesOf(column).isEmpty())) {
+                    check.run();
+                }
+            });
+        }
+    }
+
+    private void refuse(Set<ChosenColumns.Column> columns) {
+        ifExposed(columns, () -> {
+            throw notUnderstood();
+        });
+    }
+
+    private List<Range<Long>> rangesOf(ChosenColumns.Column column) {
+        return watched.apply(column.scan().table(), column.attribute());
     }
 
     private Set<ChosenColumns.Column> columnsOf(Expr side) {
@@ -138,34 +283,63 @@ public final class LowerBounds {
         return chosen.of(isCast ? side.children().getFirst() : side);
     }
 
-    private void note(Expr side, Comparison comparison, Expr operand) {
+    private void note(Expr side, Comparison comparison, Expr operand, Place place) {
         Set<ChosenColumns.Column> columns = columnsOf(side);
         boolean inclusive = comparison == Comparison.AT_LEAST || comparison == Comparison.EQUAL;
         boolean plain = chosen.has(side) && operand.isKnownEarly();
-        if (columns.isEmpty() || !(inclusive || comparison == Comparison.GREATER)) {
-            return;
-        } else if (plain && !wantsPlain) {
-            bounded.add(side);
+        if (columns.isEmpty() || !(inclusive || comparison == Comparison.GREATER) || (plain && !wantsPlain)) {
             return;
         }
-        least(uncorrelated(operand), inclusive).ifPresent(least -> {
-            bounded.add(side);
-            columns.forEach(column ->
-                    found.add(new Bound(column.scan(), column.attribute().id(), inclusive, plain, least)));
-        });
+        Optional<Plan> step = place instanceof Place.Conjunct(Plan it) ? Optional.of(it) : Optional.empty();
+        Consumer<Plan.Select> add = least -> columns.forEach(column -> found.add(
+                new Bound(column.scan(), column.attribute().id(), inclusive, step.filter(_ -> plain), least)));
+        boolean alwaysCounts = step.isPresent() || (!plain && place instanceof Place.Branch);
+        Optional<Plan.Select> least = alwaysCounts ? least(uncorrelated(operand), inclusive) : Optional.empty();
+        if (least.isEmpty()) {
+            ifExposed(
+                    columns,
+                    () -> add.accept(least(uncorrelated(operand), inclusive).orElseThrow(LowerBounds::notUnderstood)));
+            return;
+        }
+        add.accept(least.get());
+        columns.stream()
+                .map(ChosenColumns.Column::scan)
+                .filter(scan ->
+                        step.stream().flatMap(LowerBounds::filteredInputs).anyMatch(input -> passesOn(input, scan)))
+                .forEach(begun::add);
+    }
+
+    /** Those whose rows count only where the step's conditions hold. */
+    private static Stream<Plan> filteredInputs(Plan step) {
+        return step instanceof Plan.Join join
+                ? Stream.concat(
+                        Stream.of(join.left()).filter(_ -> !join.keepsLeft()),
+                        Stream.of(join.right()).filter(_ -> !join.keepsRight()))
+                : Stream.of(step.inputs().getLast());
+    }
+
+    /** Whether the scan's rows come out of the step one by one, and go nowhere else. */
+    private static boolean passesOn(Plan step, Plan.Scan scan) {
+        return switch (step) {
+            case Plan.Select select ->
+                select.expressions().stream().noneMatch(it -> it.contains(Aggregate.class::isInstance))
+                        && passesOn(select.from(), scan);
+            case Plan.Join _, Plan.Combination _ -> step.inputs().stream().anyMatch(input -> passesOn(input, scan));
+            default -> step.equals(scan);
+        };
     }
 
     /** A test begins to hold within a range if it holds at the upper end, and not at the lower. */
-    private void noteTurns(ColumnFormulas.Formula test, List<Range<Long>> ranges) {
-        for (Range<Long> range : ranges) {
+    private void noteTurns(ColumnFormulas.Formula test) {
+        ChosenColumns.Column column = test.column();
+        for (Range<Long> range : rangesOf(column)) {
             Expr failsBelow = Call.of(Core.IS_DISTINCT, SqlType.BOOL, test.at(range.lowerEndpoint()), Core.TRUE);
             Expr start = Core.when(
                     Core.and(List.of(failsBelow, test.at(range.upperEndpoint()))),
                     new Expr.Constant(range.upperEndpoint(), SqlType.INT8),
                     Expr.nothing(SqlType.INT8));
-            least(uncorrelated(start), true)
-                    .ifPresent(least ->
-                            found.add(new Bound(test.scan(), test.column().id(), true, false, least)));
+            Plan.Select least = least(uncorrelated(start), true).orElseThrow(LowerBounds::notUnderstood);
+            found.add(new Bound(column.scan(), column.attribute().id(), true, Optional.empty(), least));
         }
     }
 
@@ -263,18 +437,19 @@ public final class LowerBounds {
         };
     }
 
-    private static Stream<Expr> filters(Expr value) {
-        return value instanceof Aggregate call
-                ? Stream.of(call.clauses().filter())
-                : value.children().stream().flatMap(LowerBounds::filters);
-    }
-
     private static Stream<Plan.Projection> outputs(Plan step) {
         return switch (step) {
             case Plan.Select select -> select.outputs().stream();
             case Plan.Grouping grouping -> Stream.concat(grouping.keys().stream(), grouping.aggregates().stream());
             default -> Stream.empty();
         };
+    }
+
+    private static PgException notUnderstood() {
+        return PgException.unsupported(
+                        "this condition on _position or _commit_time of a change feed that lacks older entries")
+                .withHint(
+                        "Compare the column itself with a value, or add _position >= the oldest_position of tidewater.tables.");
     }
 
     private static PgException unchecked() {

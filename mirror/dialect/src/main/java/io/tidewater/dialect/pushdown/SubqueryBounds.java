@@ -47,7 +47,7 @@ public final class SubqueryBounds extends PlanMapper {
         boolean bounds = Comparison.of(value)
                         .filter(found -> found != Comparison.NOT_EQUAL)
                         .isPresent()
-                && value.children().stream().anyMatch(chosen::has);
+                && value.children().stream().anyMatch(side -> !(side instanceof Expr.Subquery) && chosen.has(side));
         return bounds ? value.map(this::settled) : super.one(value);
     }
 

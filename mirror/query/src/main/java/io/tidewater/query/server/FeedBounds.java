@@ -24,6 +24,9 @@ import java.util.function.Function;
 
 /** Computes first the values that say where a read of a feed begins. Only its scan can tell whether entries are missing there. */
 final class FeedBounds {
+    /** The bounds that one step puts on all rows of a scan. */
+    private record Conjuncts(Plan step, Plan.Scan scan) {}
+
     private FeedBounds() {}
 
     /** @param run answers a subquery, at the query's own position */
@@ -38,21 +41,22 @@ final class FeedBounds {
                         subquery -> valueOf(subquery, query, run))
                 .map(settled -> query.with(plan.derived(settled)))
                 .orElse(query);
-        // As within a scan, the latest of its plain bounds counts.
-        Map<Plan.Scan, Filter> plain = new HashMap<>();
+        // As within a scan, the latest of a step's plain bounds counts.
+        Map<Conjuncts, Filter> plain = new HashMap<>();
         for (LowerBounds.Bound bound : LowerBounds.in(
                 result.plan().translation().plan(),
                 (table, column) -> ordersEntries(plan, table, column),
                 (table, column) -> query.scope().snapshot().lostStarts(idOf(plan, table), column.id()),
                 result.requests().stream().anyMatch(request -> passesGapsInSilence(request, query)))) {
             Optional<Filter> start = startOf(bound, query, run);
-            if (bound.plain()) {
-                start.ifPresent(from -> plain.merge(bound.scan(), from, Filter::and));
+            if (bound.conjunctOf().isPresent()) {
+                var conjuncts = new Conjuncts(bound.conjunctOf().get(), bound.scan());
+                start.ifPresent(from -> plain.merge(conjuncts, from, Filter::and));
             } else {
                 start.ifPresent(from -> check(bound.scan(), from, query));
             }
         }
-        plain.forEach((scan, from) -> check(scan, from, query));
+        plain.forEach((conjuncts, from) -> check(conjuncts.scan(), from, query));
         return result;
     }
 

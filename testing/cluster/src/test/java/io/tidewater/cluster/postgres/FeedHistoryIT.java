@@ -3,6 +3,7 @@ package io.tidewater.cluster.postgres;
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -170,6 +172,14 @@ class FeedHistoryIT {
                 "SELECT id FROM (SELECT id, max(_position) p FROM FEED GROUP BY id) f JOIN readers ON p > last WHERE name = '%s'",
                 "SELECT id FROM FEED GROUP BY id HAVING count(*) FILTER (WHERE _position > (SELECT last READER)) > 0",
                 "WITH r AS (SELECT last READER) SELECT id FROM FEED WHERE _position > (TABLE r)",
+                "SELECT id FROM FEED GROUP BY id HAVING sum(CASE WHEN _position > (SELECT last READER) THEN 1 ELSE 0 END) > 0",
+                "SELECT id FROM FEED GROUP BY id HAVING max(_position) - (SELECT last READER) > 0",
+                "SELECT id FROM FEED GROUP BY id HAVING coalesce(max(_position), 0) > (SELECT last READER)",
+                "SELECT id FROM FEED GROUP BY id HAVING NOT bool_and(_position <= (SELECT last READER))",
+                "SELECT id FROM (SELECT id, _commit_time > (SELECT at READER) AS fresh FROM FEED LIMIT 5) f WHERE fresh",
+                "SELECT id FROM (SELECT id, max(_position) OVER (PARTITION BY id) p FROM FEED) f WHERE p > (SELECT last READER)",
+                "SELECT id FROM jobs WHERE (SELECT max(_position) FROM FEED) > (SELECT last READER)",
+                "SELECT id FROM FEED, LATERAL (VALUES (_position)) v(p) WHERE p > (SELECT last READER)",
                 "WITH f AS (SELECT _position p, id FROM FEED) SELECT id FROM f WHERE p > (SELECT last READER)")) {
             String query =
                     form.replace("FEED", "\"jobs$changes\"").replace("READER", "FROM readers WHERE name = '%1$s'")
@@ -196,6 +206,67 @@ class FeedHistoryIT {
 
         assertThat(read("live", inserts + "= (SELECT max(_position) FROM \"jobs$changes\" WHERE id = f.id)"))
                 .containsExactly("9");
+    }
+
+    @Test
+    void onceEntriesAreMissingAConditionIsUnderstoodOrRefused() throws SQLException {
+        change("CREATE TABLE tasks (id int PRIMARY KEY)");
+        long behind = position();
+        change("INSERT INTO tasks VALUES (1)");
+        long current = position();
+        List<String> obscure = Stream.of(
+                        "int8range(_position, _position + 1) >> int8range(0, LAST, '[]')",
+                        "sign(_position - LAST) = 1",
+                        "lpad(_position::text, 20, '0') > lpad('LAST', 20, '0')",
+                        "_position > LAST + 0 * id",
+                        "_position + _position > 2 * LAST::int8",
+                        "ARRAY[_position] > ARRAY[LAST::int8]",
+                        "(to_jsonb(f) ->> '_position')::int8 > LAST",
+                        "_position % 9000000000000000000 > LAST")
+                .map(test -> "SELECT id FROM \"tasks$changes\" f WHERE _op = 'insert' AND "
+                        + test.replace("LAST", "" + behind))
+                .toList();
+        for (String query : obscure) {
+            assertThat(read("live", query + " AND _position > 0")).as(query).containsExactly("1");
+        }
+
+        change("DROP TABLE tasks; CREATE TABLE tasks (id int PRIMARY KEY); INSERT INTO tasks VALUES (9)");
+
+        for (String query : obscure) {
+            assertThat(read("live", query)).as(query).containsExactly("0A000");
+            assertThat(read("live", query + " AND _position > " + current))
+                    .as(query)
+                    .containsExactly("9");
+        }
+        for (String form : List.of(
+                "SELECT count(*) FILTER (WHERE _position > %d), count(*) FILTER (WHERE _position > %d) FROM FEED",
+                "SELECT id FROM FEED WHERE _position > %d OR _position - 1 >= %d",
+                "SELECT %d, sum(greatest(_position - %d, 0)) FROM FEED",
+                "SELECT id FROM FEED GROUP BY id HAVING max(_position) > %d AND sum((_position > %d)::int) > 0",
+                "WITH f AS MATERIALIZED (TABLE FEED) SELECT id FROM f WHERE _position > %d UNION SELECT id FROM f WHERE _position > %d")) {
+            assertThat(read("live", form.replace("FEED", "\"tasks$changes\"").formatted(current, behind)))
+                    .as(form)
+                    .containsExactly(MISSED);
+        }
+        for (String unbounded : List.of(
+                "SELECT to_jsonb(f), f::text, _commit_time::date, to_char(_commit_time, 'HH24'), _position + 1 FROM FEED f WHERE id = 9",
+                "SELECT date_trunc('year', _commit_time), count(*), avg(_position) FROM FEED GROUP BY 1 HAVING count(DISTINCT _position) > 0 ORDER BY 1",
+                "SELECT now() - max(_commit_time), coalesce(max(_position), 0), max(now() - _commit_time), avg(now() - _commit_time) FROM FEED",
+                "SELECT json_agg(f ORDER BY _position), array_agg(_position), (array_agg(_op ORDER BY _position))[1] = 'x' FROM FEED f",
+                "SELECT round(extract(epoch FROM now() - _commit_time) / 60, 1), _commit_time AT TIME ZONE 'Asia/Tokyo' FROM FEED WHERE id = 9 ORDER BY 1",
+                "SELECT id FROM (SELECT *, max(_position) OVER (PARTITION BY id) p FROM FEED) f WHERE p = _position AND id = 9",
+                "SELECT id FROM (SELECT id, _commit_time - lag(_commit_time) OVER (ORDER BY _position, _sequence) d FROM FEED) f WHERE d < '1 day'",
+                "SELECT id FROM FEED f WHERE id = 9 AND NOT EXISTS (SELECT FROM FEED WHERE id = f.id AND _position > f._position)",
+                "SELECT CASE WHEN _commit_time <= now() + '1 day' THEN 1 END FROM FEED WHERE id = 9 AND _position IS NOT NULL",
+                "SELECT id FROM FEED WHERE id = 9 AND _commit_time::date <= current_date + 1 AND date_trunc('hour', _commit_time) < now() + '1 day'",
+                "SELECT id FROM FEED WHERE id = 9 AND _position % 1 = 0 AND _position >= (SELECT oldest_position FROM tidewater.tables WHERE name = 'tasks')")) {
+            try (Connection live = cluster.mirror("live")) {
+                assertThatCode(() -> assertThat(rows(live, unbounded.replace("FEED", "\"tasks$changes\"")))
+                                .hasSize(1))
+                        .as(unbounded)
+                        .doesNotThrowAnyException();
+            }
+        }
     }
 
     @Test
