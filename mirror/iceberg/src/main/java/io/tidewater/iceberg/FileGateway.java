@@ -111,8 +111,10 @@ final class FileGateway {
         KeyHolder holder = connections.withAccessKey(accessKey, pinned).orElseThrow(FileGateway::denied);
         IcebergTable table = versions.table(pinned);
         if (!holder.reader().grants().owner()
-                && !readers.rights(holder.reader(), versions.at(pinned.version()))
-                        .allows(table.schema(), Readers.use(pinned.relation()))) {
+                && !Readers.opensFiles(
+                        readers.rights(holder.reader(), versions.at(pinned.version())),
+                        table.schema(),
+                        pinned.relation().feed())) {
             throw denied();
         }
         Content content = table.files().get("s3:/" + path);

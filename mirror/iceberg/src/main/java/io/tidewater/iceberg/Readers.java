@@ -77,14 +77,20 @@ final class Readers {
         return rights;
     }
 
-    static Rights.Use use(Relation relation) {
+    private static Rights.Use use(Relation relation) {
         return relation.feed() ? Rights.Use.FEED : Rights.Use.WHOLE;
+    }
+
+    /** A table's files still hold rows that were deleted, so they need the grant of its feed too. */
+    static boolean opensFiles(Rights rights, TableSchema table, boolean feed) {
+        return rights.allows(table, Rights.Use.FEED) && (feed || rights.allows(table, Rights.Use.WHOLE));
     }
 
     /** @throws Refusal unless the reader may have the relation's files */
     void require(Reader reader, MirrorState state, Relation relation, String name) {
         TableSchema table = state.table(relation.tableId()).schema();
-        rights(reader, state).denial(Rights.Target.of(table), use(relation)).ifPresent(denial -> {
+        Rights rights = rights(reader, state);
+        rights.denial(Rights.Target.of(table), use(relation)).ifPresent(denial -> {
             throw switch (denial) {
                 case Rights.Denial.Unknown _, Rights.Denial.Lapsed _ -> unknown("who may read " + name);
                 case Rights.Denial.NotGranted _ -> forbidden(name + ".");
@@ -95,6 +101,10 @@ final class Readers {
                             .formatted(name, restriction));
             };
         });
+        if (!opensFiles(rights, table, relation.feed())) {
+            throw forbidden(
+                    name + " as files, which still hold deleted rows. Query it instead, or grant it with --feeds too.");
+        }
     }
 
     private static Refusal forbidden(String what) {

@@ -127,7 +127,7 @@ final class RestApi {
         }
         Rights rights = readers.rights(reader, state);
         Map<String, List<String>> names = state.tables().values().stream()
-                .filter(table -> rights.allows(table.schema(), Rights.Use.WHOLE) && !table.copying())
+                .filter(table -> Readers.opensFiles(rights, table.schema(), false) && !table.copying())
                 .map(TableState::schema)
                 .collect(Collectors.groupingBy(
                         TableSchema::namespace,

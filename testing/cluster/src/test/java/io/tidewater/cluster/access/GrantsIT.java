@@ -125,6 +125,7 @@ class GrantsIT {
 
         cluster.run("user grant ana by_row --unrestricted").succeeded();
         assertThat(ana.read("by_row").succeeded().out()).isEqualTo("1\n");
+        cluster.run("user grant ana by_row --feeds").succeeded();
         assertThat(ana.load(ana.prefix(), "by_row").statusCode()).isEqualTo(200);
         cluster.run("user revoke ana by_row --unrestricted").succeeded();
         assertThat(ana.read("by_row").err()).contains("permission denied");
@@ -267,7 +268,7 @@ class GrantsIT {
     @Test
     void keysToFilesEndWithTheGrantTheTokenOrTheUser() {
         for (String ending : List.of("revoke", "password", "remove")) {
-            var user = new Analyst(ending, "open");
+            var user = new Analyst(ending, "open", "open$changes");
             JsonNode table = json(user.load(user.prefix(), "open"));
             assertThat(firstFile(table).statusCode()).isEqualTo(200);
             cluster.run("user %s %1$s%s".formatted(ending, ending.equals("revoke") ? " open" : ""))
@@ -277,8 +278,23 @@ class GrantsIT {
     }
 
     @Test
+    void filesHoldDeletedRowsAndSoNeedTheGrantOfTheFeed() {
+        var user = new Analyst("filer", "open");
+        assertThat(user.load(user.prefix(), "open").body()).contains("ForbiddenException", "--feeds");
+
+        cluster.run("user grant filer open --feeds").succeeded();
+        JsonNode table = json(user.load(user.prefix(), "open"));
+        assertThat(firstFile(table).statusCode()).isEqualTo(200);
+
+        cluster.run("user revoke filer open --feeds").succeeded();
+        Eventually.until(
+                "the keys end with the feed's grant", () -> firstFile(table).statusCode() == 403);
+        user.read("open").succeeded();
+    }
+
+    @Test
     void aDroppedColumnCannotBeExtracted() throws SQLException {
-        var earlier = new Analyst("earlier", "cards");
+        var earlier = new Analyst("earlier", "cards", "cards$changes");
         String oldPrefix = earlier.prefix();
         assertThat(firstFile(json(earlier.load(oldPrefix, "cards"))).body()).contains("secret-pin");
         change("ALTER TABLE cards DROP pin");
@@ -294,7 +310,7 @@ class GrantsIT {
 
     @Test
     void theBucketIsOpenedOnlyForAGrantedWholeFileWithoutDroppedColumns() throws SQLException {
-        var user = new Analyst("direct", "large", "open");
+        var user = new Analyst("direct", "large", "large$changes", "open", "open$changes");
         JsonNode large = json(user.load(user.prefix(), "large"));
         JsonNode small = json(user.load(user.prefix(), "open"));
         String bucket = cluster.addresses().variables().get("AWS_ENDPOINT_URL");
