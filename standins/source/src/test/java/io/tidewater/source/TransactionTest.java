@@ -63,6 +63,14 @@ class TransactionTest {
     }
 
     @Test
+    void setConfigResetsForANullAndRefusesWhatIsNoPlainArgument() {
+        assertThat(a.outcome("SELECT set_config('a.b', 'null', false)")).isEqualTo("null");
+        assertThat(a.outcome("SELECT set_config('a.b', NULL, false)")).isEmpty();
+        assertThat(a.outcome("SELECT set_config('a.b', current_user, false)")).isEqualTo("!0A000");
+        assertThat(a.outcome("SELECT set_config('a.b', 'c', 'yes')")).isEqualTo("!0A000");
+    }
+
+    @Test
     void onlyCommitsThatChangeSomethingTakeAPosition() throws SQLException {
         long before = a.commitPosition();
         a.run("UPDATE t SET v = 0 WHERE id = 99");

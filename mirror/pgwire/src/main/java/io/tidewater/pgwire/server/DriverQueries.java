@@ -87,12 +87,15 @@ public final class DriverQueries {
 
     private Optional<Item> function(Token token) {
         String name = token.text();
-        List<String> arguments = new ArrayList<>();
+        List<Token> arguments = new ArrayList<>();
         if (tokens.acceptSymbol("(") && !tokens.acceptSymbol(")")) {
-            arguments.addAll(tokens.commaSeparated(() -> tokens.next().text()));
+            arguments.addAll(tokens.commaSeparated(tokens::next));
             if (!tokens.acceptSymbol(")")) {
                 return Optional.empty();
             }
+        }
+        if (!arguments.isEmpty() && arguments.getFirst().kind() != Token.Kind.STRING) {
+            return Optional.empty();
         }
         return switch (name + "/" + arguments.size()) {
             case "version/0" -> of(name, PgType.TEXT, () -> version(client));
@@ -102,18 +105,24 @@ public final class DriverQueries {
             case "pg_backend_pid/0" -> of(name, PgType.INT4, () -> Integer.toString(client.processId()));
             case "pg_is_in_recovery/0" -> of(name, PgType.BOOL, () -> Boolean.toString(session.isStandby()));
             case "current_setting/1" ->
-                of(name, PgType.TEXT, () -> client.settings().get(arguments.getFirst()));
-            case "set_config/3" ->
-                of(name, PgType.TEXT, () -> {
-                    client.settings()
-                            .set(
-                                    arguments.getFirst(),
-                                    arguments.get(1),
-                                    arguments.get(2).equals("true"));
-                    return client.settings().get(arguments.getFirst());
-                });
+                of(
+                        name,
+                        PgType.TEXT,
+                        () -> client.settings().get(arguments.getFirst().text()));
+            case "set_config/3" -> setConfig(arguments.getFirst().text(), arguments.get(1), arguments.getLast());
             default -> Optional.empty();
         };
+    }
+
+    private Optional<Item> setConfig(String setting, Token value, Token local) {
+        boolean resets = value.isKeyword("null");
+        if (!(resets || value.kind() == Token.Kind.STRING) || !(local.isKeyword("true") || local.isKeyword("false"))) {
+            return Optional.empty();
+        }
+        return of("set_config", PgType.TEXT, () -> {
+            client.settings().set(setting, resets ? null : value.text(), local.isKeyword("true"));
+            return client.settings().find(setting).orElse("");
+        });
     }
 
     private static Optional<Item> of(String name, PgType type, Supplier<String> value) {
