@@ -87,6 +87,7 @@ public final class NodeHost {
             LOG.info("{} is stopping.", context.self().name());
             Threads.onFatalFailure((thread, failure) ->
                     LOG.warn("Thread {} failed while the node stopped.", thread.getName(), failure));
+            host.noteHighest(context.metrics());
             // Stopping without closing is as safe as a crash, so a slow close is not waited for.
             Environment.SYSTEM.await(CompletableFuture.runAsync(node::close, Environment.SYSTEM.io()), CLOSE_PATIENCE);
             Runtime.getRuntime().halt(0);
@@ -138,10 +139,14 @@ public final class NodeHost {
                 LOG.info(now.leader() ? "This node leads." : "This node no longer leads.");
             }
             before = now;
-            highest.ifPresent(it -> metrics.gauge(Gauges.CAPTURED_POSITION)
-                    .ifPresent(position -> it.note(HighestPosition.fromGauge(position))));
+            noteHighest(metrics);
             Thread.sleep(Duration.ofSeconds(1));
         }
+    }
+
+    private void noteHighest(Metrics metrics) {
+        highest.ifPresent(it -> metrics.gauge(Gauges.CAPTURED_POSITION)
+                .ifPresent(position -> it.note(HighestPosition.fromGauge(position))));
     }
 
     private static List<String> withoutFigures(List<String> problems) {

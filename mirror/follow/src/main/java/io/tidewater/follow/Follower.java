@@ -72,6 +72,7 @@ final class Follower {
     private final Duration retention;
     private final FollowerOptions options;
     private final Storage storage;
+    private final RestoreGuard restoreGuard = new RestoreGuard();
 
     private final Map<Database, MirrorSnapshot> confirmed = new ConcurrentHashMap<>();
     private final SharedWaits<Relay> relays;
@@ -107,6 +108,10 @@ final class Follower {
         storage.askAboutMissing(object -> isInUse(object)
                 ? Reason.DAMAGED
                 : servesOldVersions && hadOldVersionWithinRetention() ? Reason.OVERTAKEN : Reason.EXPIRED);
+    }
+
+    RestoreGuard restoreGuard() {
+        return restoreGuard;
     }
 
     Storage storage() {
@@ -302,6 +307,7 @@ final class Follower {
                 options,
                 environment,
                 tails,
+                restoreGuard,
                 this::noteConfirmed);
         Runnable keepDiskCache = storage.beginHistory(chains(), timeline::heads);
         for (Database database : Database.values()) {

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.HighestPosition;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
@@ -133,6 +134,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 context.config().nodes(Role.QUERY).size() > 1);
         var mirror = new MirrorFollower(
                 environment, store, context.config().id(), FollowerOptions.of(context), Optional.of(peering));
+        mirror.follower.restoreGuard().remember(new Position(new HighestPosition(context).value()));
         mirror.register(context.metrics());
         port.serve(mirror::answer);
         return mirror.startThreads();

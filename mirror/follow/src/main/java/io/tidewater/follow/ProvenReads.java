@@ -170,6 +170,7 @@ final class ProvenReads {
     }
 
     Snapshot admit(MirrorSnapshot snapshot, ReadOptions options) {
+        follower.restoreGuard().admit(snapshot.position());
         Duration allowed = options.maxStaleness();
         if (allowed != null && !isProvenFresh(snapshot, allowed)) {
             throw new ReadException(

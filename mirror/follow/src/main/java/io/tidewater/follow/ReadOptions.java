@@ -4,6 +4,7 @@ import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SkippedPositions;
+import io.tidewater.table.schema.Superseded;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,9 @@ public record ReadOptions(
      */
     public record OwnWrite(long position, long namedNanos) {
         public boolean isSurelyIn(Snapshot snapshot) {
-            return SkippedPositions.of(snapshot.database())
-                    .includes(snapshot.position().value(), position);
+            return Superseded.of(snapshot.database()).isEmpty()
+                    && SkippedPositions.of(snapshot.database())
+                            .includes(snapshot.position().value(), position);
         }
     }
 

@@ -42,6 +42,7 @@ final class Timeline {
     private final RecentSnapshots recentLive = new RecentSnapshots(2 * PASSED_BATCHES);
     private final RecentSnapshots recentApplied = new RecentSnapshots(2);
     private final PastSnapshots past;
+    private final RestoreGuard restoreGuard;
     private final HeadCheck metalog;
     private final HeadCheck versions;
     private volatile History history;
@@ -60,6 +61,7 @@ final class Timeline {
             FollowerOptions options,
             Environment environment,
             List<Tail> tails,
+            RestoreGuard restoreGuard,
             BiConsumer<Database, MirrorSnapshot> onGenuine) {
         maxBatchBytes = options.batchBytes();
         this.environment = environment;
@@ -69,6 +71,12 @@ final class Timeline {
         newestVersion = reader.poll();
         newestVersionEntry = reader.lastEntry();
         history = History.load(newestVersion, metalogChain, maxBatchBytes);
+        this.restoreGuard = restoreGuard;
+        if (isFull()) {
+            restoreGuard.observe(history);
+        } else {
+            restoreGuard.observeLoaded(history);
+        }
         live = history.served(caches);
         appliedSchemas = Schemas.applied(newestVersion);
         applied = targets(caches, newestVersion, appliedSchemas);
@@ -193,6 +201,7 @@ final class Timeline {
     private synchronized void followBatch(Entry entry) {
         MetalogEntry decoded = MetalogEntry.decode(entry.payload());
         History longer = history.plus(entry, decoded);
+        restoreGuard.observe(longer);
         decoded.freshness().ifPresent(ages::note);
         boolean moved = longer.servedBatch() != history.servedBatch()
                 || !longer.served().equals(history.served());

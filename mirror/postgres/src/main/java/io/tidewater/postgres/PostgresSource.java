@@ -46,6 +46,7 @@ import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.Superseded;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -80,6 +81,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private final LongAdder valueLookups = new LongAdder();
     private @Nullable SlotLease lease;
     private List<MirroredTable> unindexed = List.of();
+    private volatile Optional<Superseded> unannounced = Optional.empty();
     private volatile @Nullable Resumed resumed;
     private volatile @Nullable LogFollower follower;
     private volatile @Nullable SourceConnection creatingSlot;
@@ -92,7 +94,12 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private volatile boolean throttled;
     private volatile boolean standingBy;
 
-    private record Resumed(Start start, JournaledMap disk, RowIndex index, OmittedValues omittedValues) {}
+    private record Resumed(
+            Start start,
+            Optional<SourceCursor> cursor,
+            JournaledMap disk,
+            RowIndex index,
+            OmittedValues omittedValues) {}
 
     PostgresSource(NodeContext context, WatchedStore store) {
         this.context = context;
@@ -157,6 +164,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 () -> publishedPosition);
         resumed = new Resumed(
                 start,
+                published,
                 disk,
                 index,
                 new OmittedValues(
@@ -193,6 +201,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private Start plan(Server server, SourceConnection link, Optional<SourceCursor> cursor) {
         Optional<Bookmark> published = cursor.map(Bookmark::of);
 
+        unannounced = Optional.empty();
         TestedVersions.require(link, database);
         if (!Installation.exists(link)) {
             throw new UserError(
@@ -256,6 +265,15 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         // The slot never passes the metalog, so it only seems to have moved if the cursor is not the newest.
         requireNewest(cursor);
         recovery.ifPresent(reason -> LOG.warn("Copying every table again: {}", reason));
+        // After a foundation, every table is closed as it is.
+        unannounced = published
+                .filter(last -> !last.marksFoundation())
+                .flatMap(last -> hasGoneBack(last, server, link)
+                        ? Optional.of(Superseded.BUCKET)
+                        : Optional.of(Superseded.HISTORY)
+                                .filter(_ -> hasOtherHistory(link, identity, cursor.orElseThrow())))
+                .filter(news ->
+                        Superseded.of(newestMirror().database()).stream().allMatch(known -> known.compareTo(news) < 0));
         long from = createSlot(link);
         long shift = PositionShift.from(
                 from, link, published, highest.value(), mayBeRestored && (cursor.isPresent() || succeedsLostStore));
@@ -310,10 +328,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
             return Optional.of("the logs in the store did not fit each other");
         }
         Optional<SlotState> slot = SlotState.findUnused(link);
-        if (!identity.equals(cursor.identity())
-                || SlotState.endOfLog(link) < last.commit()
-                || PositionShift.hasRisenSince(last, link)
-                || hints.lostHistory.equals(OptionalLong.of(last.history()))) {
+        if (hasOtherHistory(link, identity, cursor)) {
             return Optional.of("the database's history has changed, as after a failover or a restore");
         }
         if (slot.isEmpty() || slot.get().confirmed() > last.restartPoint()) {
@@ -323,6 +338,25 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
             return Optional.of("the store has gone back, as after a restore");
         }
         return slot.get().lost() ? Optional.of(LOG_DROPPED) : Optional.ofNullable(hints.lostLogs.get(last.history()));
+    }
+
+    private boolean hasOtherHistory(SourceConnection link, String identity, SourceCursor cursor) {
+        Bookmark last = Bookmark.of(cursor);
+        return !identity.equals(cursor.identity())
+                || SlotState.endOfLog(link) < last.commit()
+                || PositionShift.hasRisenSince(last, link)
+                || hints.lostHistory.equals(OptionalLong.of(last.history()));
+    }
+
+    /** Whether a node or the database knows of a later published commit. Only capture moves the slot, and never past the store. */
+    private boolean hasGoneBack(Bookmark last, Server server, SourceConnection link) {
+        return isForgetful(last)
+                || server.trace().position() > last.position()
+                || (server.trace().history() == last.history()
+                        && !hasPublished
+                        && SlotState.findUnused(link)
+                                .filter(slot -> slot.confirmed() > last.commit())
+                                .isPresent());
     }
 
     /** Whether some node has seen a later commit published than the store's last. */
@@ -356,6 +390,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         Start start = requireNonNull(resumed).start();
         LogFollower current = follower;
         if (current == null) {
+            unannounced.ifPresent(news ->
+                    announce(news, start, requireNonNull(resumed).cursor().orElseThrow(), sink));
             long nextRowId = start.published().map(Bookmark::nextRowId).orElse(1L);
             current = new LogFollower(
                     context,
@@ -382,6 +418,21 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
             throw e.isMissingLog() ? loseLog(LOG_DROPPED) : e;
         }
         return false;
+    }
+
+    private void announce(Superseded news, Start start, SourceCursor last, ChangeSink sink) {
+        // Rows that go on being served must claim no later commit. A closed bucket must take no position that it
+        // forgot.
+        long position = last.position().value() + 1;
+        Bookmark next = Bookmark.of(last)
+                .followedAt(
+                        news == Superseded.BUCKET
+                                ? Math.max(position, start.from() + start.positionShift())
+                                : position);
+        sink.describeDatabase(0, news.announcement());
+        sink.commit(0, new Position(next.position()), next.commitTime(), () -> next.toCursor(last.identity()));
+        sink.drain();
+        unannounced = Optional.empty();
     }
 
     private ResumeRequest loseLog(String reason) {
@@ -411,7 +462,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     public void publishing(SourceCursor cursor) {
         Bookmark bookmark = Bookmark.of(cursor);
         LogFollower current = follower;
-        if (current == null) {
+        if (unannounced.isPresent()) {
+            return; // It names nothing new.
+        } else if (current == null) {
             throw new ResumeRequest("the log is no longer being read");
         }
         current.awaitStandbys(bookmark);

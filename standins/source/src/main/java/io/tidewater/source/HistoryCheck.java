@@ -7,10 +7,36 @@ package io.tidewater.source;
  * <p>A running group need not ask again, so a failover works while the store is away. A follower takes its leader's word,
  * but only from an entry written after it joined: an old disk is full of such words. A new leader takes its own word only
  * if a majority has it too: it may have been cut off while the others committed more, and then lost their disks.
+ *
+ * <p>If the bucket was restored too, the two match. So a leader whose folder is a copy, and which has no other leader's word,
+ * first skips the positions that a lost history may have used.
  */
 final class HistoryCheck {
     private volatile boolean matched;
     private volatile long joinedAtIndex = Long.MAX_VALUE;
+
+    private final FolderStamp stamp;
+    private volatile boolean mayBeRestored;
+
+    HistoryCheck(FolderStamp stamp) {
+        this.stamp = stamp;
+        mayBeRestored = stamp.isCopy();
+        if (!mayBeRestored) {
+            stamp.renew();
+        }
+    }
+
+    boolean mayBeRestored() {
+        return mayBeRestored;
+    }
+
+    /** No position that the log gives from now on has been used before. */
+    void pastLostPositions() {
+        if (mayBeRestored) {
+            stamp.renew();
+            mayBeRestored = false;
+        }
+    }
 
     boolean matched() {
         return matched;
@@ -27,6 +53,7 @@ final class HistoryCheck {
 
     void vouchedForAt(long index) {
         if (index > joinedAtIndex) {
+            pastLostPositions();
             matched = true;
         }
     }

@@ -9,6 +9,7 @@ import io.tidewater.base.Threads;
 import io.tidewater.capture.CaptureWorker;
 import io.tidewater.consensus.Leadership;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.source.commitlog.Entry;
 import io.tidewater.source.commitlog.Fragments;
 import io.tidewater.source.replica.Replica;
@@ -112,7 +113,7 @@ final class LeaderDuties implements CommitLog {
                     leadership.term(),
                     replica.state().head().position());
             lead(started);
-        } catch (CompletionException | InterruptedException e) {
+        } catch (CompletionException | InterruptedException | PgException e) {
             LOG.info("Term {} ended before it began: {}", leadership.term(), e.getMessage());
         } finally {
             end();
@@ -131,6 +132,7 @@ final class LeaderDuties implements CommitLog {
                     break;
                 }
                 askWitnesses();
+                skipLostPositions(started);
                 started.abortTransactionAtBound();
                 if (hasFollowers && tick % TICKS_PER_HEARTBEAT == 1) {
                     started.heartbeat();
@@ -140,6 +142,15 @@ final class LeaderDuties implements CommitLog {
             leadership.resign();
         } finally {
             stopCapture();
+        }
+    }
+
+    private void skipLostPositions(TransactionManager started) {
+        if (whole && shared.history().matched() && shared.history().mayBeRestored()) {
+            LOG.warn(
+                    "This node's folder is a copy, as after a restore. Positions go on from {}.",
+                    started.skipPositions());
+            shared.history().pastLostPositions();
         }
     }
 
@@ -265,6 +276,6 @@ final class LeaderDuties implements CommitLog {
 
     @Override
     public boolean matchesMetalog() {
-        return whole && shared.history().matched();
+        return whole && shared.history().matched() && !shared.history().mayBeRestored();
     }
 }

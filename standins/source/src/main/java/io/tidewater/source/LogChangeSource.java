@@ -19,6 +19,7 @@ import io.tidewater.source.schema.RowCodec;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.storage.RowBatch.Span;
 import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import java.nio.ByteBuffer;
@@ -49,7 +50,8 @@ final class LogChangeSource implements ChangeSource {
     private LogState state = LogState.INITIAL;
     private Catalog indexedCatalog = Catalog.EMPTY;
     private Map<Integer, TableSchema> tablesByStorage = Map.of();
-    private long resumedPosition;
+    /** Of the last commit that the metalog or the sink has. */
+    private long passedPosition;
     /** The last entry with nothing but published commits in it. Up to there, only {@link #unfinished} ones matter. */
     private long publishedIndex;
 
@@ -77,7 +79,7 @@ final class LogChangeSource implements ChangeSource {
             leader.historyChecked(false);
             throw mismatch;
         }
-        resumedPosition = published.map(at -> at.position().value()).orElse(0L);
+        passedPosition = published.map(at -> at.position().value()).orElse(0L);
         publishedIndex = lastPublished.index();
         ignored = new HashSet<>(replica.sweeper().rolledBack());
         ignored.addAll(backlog.floor().open().keySet());
@@ -86,7 +88,7 @@ final class LogChangeSource implements ChangeSource {
         reader = new ReadAhead(new LogReader(log, state.index()));
         open.clear();
         leader.historyChecked(true);
-        leader.published(resumedPosition);
+        leader.published(passedPosition);
     }
 
     /** Checks that the cursor is a point of this history, and returns the state after the last entry not beyond it. */
@@ -110,14 +112,15 @@ final class LogChangeSource implements ChangeSource {
         LogReader ahead = new LogReader(log, start.index());
         LogState before = start;
         Head found = start.head();
-        while (found.position() < wanted.position().value()) {
+        for (long reached = found.position(); reached < wanted.position().value(); ) {
             LogReader.Indexed next = ahead.next().orElseThrow();
             Outcomes outcomes = new Outcomes();
             LogState after = before.after(next.index(), next.entry(), outcomes);
             for (Head head : outcomes.heads) {
                 found = head.position() <= wanted.position().value() ? head : found;
             }
-            before = after.head().position() <= wanted.position().value() ? after : before;
+            reached = after.head().position();
+            before = reached <= wanted.position().value() ? after : before;
         }
         if (found.hash() != wanted.historyHash()) {
             throw olderThanMirror("has other commits up to that position", wanted);
@@ -180,7 +183,7 @@ final class LogChangeSource implements ChangeSource {
             }
             case LogRecord.Commit _ -> {
                 Head head = heads.next();
-                if (head.position() <= resumedPosition) {
+                if (head.position() <= passedPosition) {
                     discard(transaction, sink);
                     return;
                 }
@@ -188,6 +191,11 @@ final class LogChangeSource implements ChangeSource {
                         ? new HashMap<Integer, TableSchema>()
                         : open.remove(transaction);
                 ChangeCodec.decode(changes, new Forwarder(transaction, Objects.requireNonNull(ownTables), sink));
+                if (head.position() > passedPosition + 1) {
+                    sink.describeDatabase(
+                            transaction, new SkippedPositions.Skip(passedPosition, head.position() - 1).added());
+                }
+                passedPosition = head.position();
                 sink.commit(transaction, new Position(head.position()), head.commitTimeMicros(), head::cursor);
             }
             case LogRecord.Abort _ -> {}

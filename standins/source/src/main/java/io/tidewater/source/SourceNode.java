@@ -60,7 +60,7 @@ public final class SourceNode implements Node {
     private final NodeContext context;
     private final @Nullable SSLContext tls;
     private final Bounds bounds;
-    private final HistoryCheck history = new HistoryCheck();
+    private final HistoryCheck history;
     private final LeaderDuties.Shared shared;
     private final SourceMachine machine;
     private final Understudy understudy;
@@ -74,6 +74,7 @@ public final class SourceNode implements Node {
         this.context = context;
         tls = Tls.forUsers(context);
         Path directory = context.self().dataDir();
+        history = new HistoryCheck(new FolderStamp(directory, context.environment()));
         long maxBacklog = context.get(Settings.SOURCE_MAX_BACKLOG)
                 .orElseGet(() ->
                         Math.clamp(directory.toFile().getUsableSpace() / 2, DISK_RESERVE, LARGEST_AUTOMATIC_BACKLOG));

@@ -284,6 +284,55 @@ class RecoveryTest {
         }
     }
 
+    @Test
+    void positionsSkipOnceIfEveryFolderIsACopyButNotForOneOldDisk() throws Exception {
+        try (TestSource source = new TestSource(directory, 3, Map.of())) {
+            run(source, TABLE);
+            NodeSpec leader = source.awaitLeader();
+            restartFromCopies(
+                    source,
+                    source.nodes().stream()
+                            .filter(node -> !node.equals(leader))
+                            .limit(1)
+                            .toList());
+            assertThat(positionOfInsert(source, 1)).isEqualTo(2);
+
+            restartFromCopies(source, source.nodes());
+            long skipped = positionOfInsert(source, 2);
+            assertThat(skipped).isGreaterThan(1L << 50);
+
+            source.nodes().forEach(source::stop);
+            source.nodes().forEach(source::start);
+            source.awaitLeader();
+            assertThat(positionOfInsert(source, 3)).isEqualTo(skipped + 1);
+            source.awaitCaptured();
+        }
+    }
+
+    private void restartFromCopies(TestSource source, List<NodeSpec> nodes) throws IOException {
+        nodes.forEach(source::stop);
+        for (NodeSpec node : nodes) {
+            TestNodes.copyDisk(node.dataDir(), directory.resolve("copy"));
+            TestNodes.copyDisk(directory.resolve("copy"), node.dataDir());
+        }
+        nodes.forEach(source::start);
+        source.awaitLeader();
+        Eventually.until(
+                "all have the leader's word",
+                () -> nodes.stream()
+                        .allMatch(node -> source.report(node)
+                                        .gauge("source_history_checked")
+                                        .orElse(0)
+                                == 1));
+    }
+
+    private static long positionOfInsert(TestSource source, int id) throws SQLException {
+        try (Sql sql = source.connect()) {
+            sql.run("INSERT INTO t VALUES (?, '')", id);
+            return sql.commitPosition();
+        }
+    }
+
     /** Its own log is sound, but may be shorter than what the other two had committed, published and then lost. */
     @Test
     void aNodeThatStayedUpWhileTheOthersLostLogTakesNoWritesOnItsOldCheck() throws Exception {

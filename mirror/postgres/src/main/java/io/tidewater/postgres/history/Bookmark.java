@@ -90,6 +90,25 @@ public record Bookmark(
                 Optional.empty());
     }
 
+    /** For a commit of capture's own, at a later position. No commit in the log ends at its place, so none can be continued from it. */
+    public Bookmark followedAt(long position) {
+        return new Bookmark(
+                history,
+                run,
+                lineage,
+                serverStart,
+                position - (commit + 1),
+                previousCommit,
+                commit + 1,
+                commitTime,
+                catalog,
+                copies,
+                nextRowId,
+                complete,
+                copiedThrough,
+                copy);
+    }
+
     /** Whether this very server made the commit and has run ever since, so that it cannot have been restored or promoted. */
     public boolean isFrom(Server server) {
         return server.run().equals(new Server.Run(lineage.timeline(), serverStart));

@@ -13,6 +13,7 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.Watermark;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
@@ -100,6 +101,11 @@ public record History(
     public Watermark end(long batch) {
         Batch found = batches.get(batch);
         return found == null ? version.compacted().head() : found.span.end().head();
+    }
+
+    /** As of the last batch, which may not be served yet. */
+    public Attributes newestDatabase() {
+        return schemas(headBatch()).database();
     }
 
     Schemas schemas(long batch) {

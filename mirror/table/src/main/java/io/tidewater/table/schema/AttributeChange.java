@@ -19,6 +19,10 @@ public record AttributeChange(Attributes set, Optional<List<String>> removed) {
         return new AttributeChange(now, Optional.empty());
     }
 
+    public static AttributeChange setting(String name, String value) {
+        return between(Attributes.NONE, Attributes.of(Map.of(name, value)));
+    }
+
     public static AttributeChange between(Attributes before, Attributes now) {
         return new AttributeChange(
                 Attributes.of(Maps.filterEntries(

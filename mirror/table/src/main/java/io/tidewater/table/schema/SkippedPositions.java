@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The positions that capture has left out, because a history that was lost in a restore may have used them.
@@ -19,9 +20,15 @@ public record SkippedPositions(long shift, List<Skip> skips) {
     public static final long LEAST_SHIFT = 1L << 51;
 
     private static final int MAX_SKIPS = 64;
+    private static final String SINGLE_SKIPS = TOPIC + ".skip";
 
     /** The positions between these two, and the last. */
     public record Skip(long after, long through) {
+        /** For a source that keeps no list of its skips. */
+        public AttributeChange added() {
+            return AttributeChange.setting(SINGLE_SKIPS + "." + after, toString());
+        }
+
         @Override
         public String toString() {
             return after + "-" + through;
@@ -31,7 +38,9 @@ public record SkippedPositions(long shift, List<Skip> skips) {
     public static SkippedPositions of(Attributes database) {
         return new SkippedPositions(
                 database.get(TOPIC + ".shift").map(Long::valueOf).orElse(0L),
-                database.get(TOPIC + ".skipped").stream()
+                Stream.concat(
+                                database.get(TOPIC + ".skipped").stream(),
+                                database.topic(SINGLE_SKIPS).values().values().stream())
                         .flatMap(Splitter.on(',').omitEmptyStrings()::splitToStream)
                         .map(Splitter.on('-')::splitToList)
                         .map(ends -> new Skip(Long.parseLong(ends.getFirst()), Long.parseLong(ends.getLast())))

@@ -97,7 +97,8 @@ public final class EntryCodec {
 
     /** Nearly all records are commits of rows alone, in one piece, and take five bytes. The others are JSON. */
     private static void writeRecord(ByteOutput out, LogRecord record) {
-        if (record instanceof LogRecord.Commit(long transaction, int digest, CatalogChange ddl)
+        if (record instanceof LogRecord.Commit(long transaction, int digest, CatalogChange ddl, long leastPosition)
+                && leastPosition == 0
                 && transaction == LogRecord.UNCHUNKED
                 && ddl.isEmpty()) {
             out.writeBoolean(true);

@@ -1,5 +1,6 @@
 package io.tidewater.source.commitlog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.source.schema.CatalogChange;
@@ -23,8 +24,22 @@ public sealed interface LogRecord {
      * A transaction's last changes, or all of them.
      *
      * @param digest a checksum of all its changes
+     * @param leastPosition zero, unless it skips positions after a restore
      */
-    record Commit(long transaction, int digest, CatalogChange catalogChange) implements LogRecord {}
+    record Commit(
+            long transaction,
+            int digest,
+            CatalogChange catalogChange,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long leastPosition)
+            implements LogRecord {
+        public Commit(long transaction, int digest, CatalogChange catalogChange) {
+            this(transaction, digest, catalogChange, 0);
+        }
+
+        public long positionAfter(long previous) {
+            return Math.max(previous + 1, leastPosition);
+        }
+    }
 
     /**
      * Changes of a transaction that stays open.

@@ -29,18 +29,18 @@ public record LogState(long index, long bytes, long published, Head head, Catalo
          * Commit times do not run backward over a small difference between clocks. They do follow a clock that is put
          * right, since a time in the future would make stale data pass for fresh until that time came.
          */
-        Head next(int digest, long timeMicros) {
+        Head next(LogRecord.Commit commit, long timeMicros) {
             long time = commitTimeMicros - timeMicros > CLOCK_TOLERANCE_MICROS
                     ? timeMicros
                     : Math.max(commitTimeMicros, timeMicros);
             long mixed = Hashing.murmur3_128()
                     .newHasher()
                     .putLong(hash)
-                    .putInt(digest)
+                    .putInt(commit.digest())
                     .putLong(time)
                     .hash()
                     .asLong();
-            return new Head(identity, position + 1, mixed, time);
+            return new Head(identity, commit.positionAfter(position), mixed, time);
         }
 
         public SourceCursor cursor() {
@@ -85,7 +85,7 @@ public record LogState(long index, long bytes, long published, Head head, Catalo
                                 (earlier, _) -> new Open(earlier.firstIndex(), chunk));
                     case LogRecord.Commit commit -> {
                         stillOpen.remove(commit.transaction());
-                        newHead = newHead.next(commit.digest(), batch.timeMicros());
+                        newHead = newHead.next(commit, batch.timeMicros());
                         newCatalog = newCatalog.with(commit.catalogChange());
                         listener.committed(commit, newHead);
                     }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
@@ -43,7 +44,7 @@ public final class Replica implements AutoCloseable {
     private final Sweeper sweeper;
     private final Retention retention;
     private final long rowsIndexAtStart;
-    private final long positionAtStart;
+    private final LongAdder commitsApplied = new LongAdder();
     private volatile View view;
     private volatile long pendingRows;
     private final Thread sweeping =
@@ -53,7 +54,7 @@ public final class Replica implements AutoCloseable {
     public Replica(RowStore store, LogState start, long pendingRows, long retentionStepBytes) {
         this.store = store;
         this.pendingRows = pendingRows;
-        positionAtStart = start.head().position();
+
         rowsIndexAtStart = store.appliedIndex();
         sweeper = new Sweeper(store, writeLock);
         retention = new Retention(start, retentionStepBytes);
@@ -101,6 +102,7 @@ public final class Replica implements AutoCloseable {
                 pendingRows = batch.pendingRows();
             }
             retention.advance(after);
+            commitsApplied.add(leftovers.commits);
             View previous = view;
             view = new View(after, store.snapshot(), sweeper.rolledBack());
             previous.close();
@@ -142,7 +144,7 @@ public final class Replica implements AutoCloseable {
     }
 
     public long commitsApplied() {
-        return state().head().position() - positionAtStart;
+        return commitsApplied.sum();
     }
 
     public Retention.Backlog backlog() {
@@ -180,6 +182,7 @@ public final class Replica implements AutoCloseable {
         final List<TableSchema> created = new ArrayList<>();
         final List<Table> defined = new ArrayList<>();
         final LogState before;
+        int commits;
 
         Leftovers(LogState before) {
             this.before = before;
@@ -187,6 +190,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public void committed(LogRecord.Commit commit, LogState.Head head) {
+            commits++;
             LogState.Open open = commit.transaction() == LogRecord.UNCHUNKED
                     ? null
                     : before.open().get(commit.transaction());

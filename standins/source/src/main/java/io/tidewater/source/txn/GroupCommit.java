@@ -232,11 +232,13 @@ final class GroupCommit {
         if (positionBefore != null) {
             long position = positionBefore;
             for (Submission waiting : group) {
-                boolean commits = waiting.record instanceof LogRecord.Commit;
-                if (commits) {
-                    unapplied.committed(++position, waiting.committedRows);
+                if (waiting.record instanceof LogRecord.Commit commit) {
+                    position = commit.positionAfter(position);
+                    unapplied.committed(position, waiting.committedRows);
+                    waiting.done.complete(position);
+                } else {
+                    waiting.done.complete(0L);
                 }
-                waiting.done.complete(commits ? position : 0);
             }
             return;
         }

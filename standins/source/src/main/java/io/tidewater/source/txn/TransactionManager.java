@@ -6,10 +6,13 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.Entry;
+import io.tidewater.source.commitlog.LogRecord;
 import io.tidewater.source.lock.Contention;
 import io.tidewater.source.lock.RowLocks;
 import io.tidewater.source.lock.TableLocks;
 import io.tidewater.source.replica.Replica;
+import io.tidewater.source.schema.CatalogChange;
+import io.tidewater.source.storage.RowBatch.Span;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -117,6 +120,16 @@ public final class TransactionManager {
     /** Why writes are being refused or slowed, if they are. */
     public Optional<String> problem() {
         return bounds.problem(replica.backlog(), unapplied.rows());
+    }
+
+    /**
+     * Commits nothing, at a position that no lost history has reached: the time in microseconds, since commits are rarer than those.
+     *
+     * @return that position
+     */
+    public long skipPositions() {
+        var skip = new LogRecord.Commit(LogRecord.UNCHUNKED, 0, CatalogChange.NONE, nowMicros());
+        return groupCommit.submit(new GroupCommit.Submission(skip, Span.EMPTY, 0));
     }
 
     /** Sends an entry, from which followers that have just started learn that the history was checked. */

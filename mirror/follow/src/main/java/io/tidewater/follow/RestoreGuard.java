@@ -1,0 +1,46 @@
+package io.tidewater.follow;
+
+import com.google.common.collect.Comparators;
+import io.tidewater.base.Position;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.snapshot.History;
+import io.tidewater.table.schema.Superseded;
+import java.util.Optional;
+
+/** Refuses reads from a bucket that has gone back, until a new copy has passed what it forgot. Any thread may call. */
+final class RestoreGuard {
+    private volatile Position remembered = Position.ZERO;
+
+    private boolean isBehind;
+
+    /** Nothing before it is served. */
+    private volatile Position floor = Position.ZERO;
+
+    /** @param published a position that this node saw in the metalog before it started */
+    void remember(Position published) {
+        remembered = published;
+    }
+
+    /** To be called with a history that has just been read to the store's head. */
+    synchronized void observeLoaded(History history) {
+        isBehind = history.end(history.headBatch()).position().isBefore(remembered);
+        observe(history);
+    }
+
+    /** To be called with each history before anything is served from it. */
+    synchronized void observe(History history) {
+        Position head = history.end(history.headBatch()).position();
+        isBehind &= head.isBefore(remembered);
+        if (isBehind || Superseded.of(history.newestDatabase()).equals(Optional.of(Superseded.BUCKET))) {
+            floor = Comparators.max(floor, new Position(head.value() + 1));
+        }
+    }
+
+    void admit(Position position) {
+        if (position.isBefore(floor)) {
+            throw new ReadException(
+                    ReadException.Reason.INCOMPLETE,
+                    "the bucket has gone back, as after a restore, and every table is still being copied from the source");
+        }
+    }
+}

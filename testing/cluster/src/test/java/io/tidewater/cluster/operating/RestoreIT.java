@@ -1,0 +1,152 @@
+package io.tidewater.cluster.operating;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestNodes;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** After a restore as the guide describes it, no position comes again and nothing that was since withheld comes back. */
+class RestoreIT {
+    @TempDir
+    Path dir;
+
+    @TempDir
+    Path backup;
+
+    @Test
+    void theBuiltInSourceSkipsPositionsAfterARestoreAndOnlyThen() throws Exception {
+        try (TestCluster cluster = TestCluster.small(dir)) {
+            long first = commit(cluster, "CREATE TABLE t (id int PRIMARY KEY)");
+            restartWithCopy(cluster, dir.resolve("data"), backup);
+            long lost = commit(cluster, "INSERT INTO t VALUES (1)");
+            assertThat(lost).isEqualTo(first + 1);
+
+            restartWithCopy(cluster, backup, dir.resolve("data"));
+
+            assertThat(commit(cluster, "INSERT INTO t VALUES (2)")).isGreaterThan(lost);
+            String feed = "SELECT id FROM \"t$changes\" WHERE _position > ";
+            assertThat(read(cluster, "live", feed + lost)).isEqualTo("72000");
+            assertThat(read(cluster, "live", feed + first)).isEqualTo("[2]");
+        }
+    }
+
+    @Test
+    void aBucketThatWentBackIsNotServedUntilTheNewCopyIsDone() throws Exception {
+        try (TestPostgres postgres = TestPostgres.start(18);
+                Connection source = postgres.connect("postgres")) {
+            update(source, """
+                    CREATE TABLE users (id int PRIMARY KEY, ssn text); INSERT INTO users VALUES (1, 'secret');
+                    CREATE TABLE large (id int PRIMARY KEY); INSERT INTO large SELECT generate_series(1, 100000)""");
+            try (TestCluster cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"))) {
+                Path store = dir.resolve("data/store-1");
+                restartWithCopy(cluster, store, backup, "--set=source.exclude_columns=users.ssn");
+                cluster.awaitPostgres();
+                String users = "SELECT u::text FROM users u";
+                assertThat(read(cluster, "live", users)).isEqualTo("[(1)]");
+                cluster.run("down").succeeded();
+                TestNodes.copyDisk(backup, store);
+
+                // The query node's own folder tells, while capture is down.
+                cluster.run("start", "store-1").succeeded();
+                cluster.run("start", "query-1").succeeded();
+                assertThat(read(cluster, "live", users)).isEqualTo("55000");
+                assertThat(read(cluster, "applied", users)).isEqualTo("55000");
+
+                // With no folder left, the slot tells.
+                cluster.run("down").succeeded();
+                for (String node : List.of("query-1", "apply-1", "capture-1")) {
+                    TestNodes.wipe(dir.resolve("data/" + node));
+                }
+                var up = CompletableFuture.runAsync(
+                        () -> cluster.run("up", "--set=source.copy_rate=5000").succeeded());
+                Eventually.until(
+                        "reads are refused", () -> read(cluster, "live", users).equals("55000"));
+                assertThat(read(cluster, "applied", users)).doesNotContain("secret");
+
+                up.join();
+                Eventually.until(
+                        "the copy is applied",
+                        () -> read(cluster, "applied", users).equals("[(1)]"));
+                assertThat(read(cluster, "live", users)).isEqualTo("[(1)]");
+            }
+        }
+    }
+
+    @Test
+    void aWriterWaitsForItsLogAddressWhileARestoredDatabaseIsCopied() throws Exception {
+        try (TestPostgres postgres = TestPostgres.start(18);
+                TestCluster cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"), "source.copy_rate=5000")) {
+            try (Connection source = cluster.source()) {
+                update(source, "CREATE TABLE t (id int PRIMARY KEY)");
+                update(source, "INSERT INTO t SELECT generate_series(1, 60000)");
+            }
+            postgres.stop();
+            postgres.backUp();
+            postgres.start();
+            try (Connection source = cluster.source()) {
+                update(source, "SELECT pg_switch_wal(); INSERT INTO t VALUES (-1); SELECT pg_switch_wal()");
+            }
+            cluster.awaitPostgres();
+            postgres.stop();
+            postgres.restore();
+            postgres.start();
+            long captured = requireNonNull(
+                    cluster.awaitStatus(status -> status.problems().toString().contains("Copying every table again"))
+                            .capturedPosition());
+
+            try (Connection source = cluster.source();
+                    Connection live = cluster.mirror("live")) {
+                Eventually.until(
+                        "the query node has heard",
+                        () -> Long.parseLong(read(cluster, "live", "SELECT tidewater_position()")
+                                        .replaceAll("\\D", ""))
+                                >= captured);
+                update(source, "INSERT INTO t VALUES (-2)");
+                update(
+                        live,
+                        "SET tidewater.min_position = "
+                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
+                                        .getFirst());
+                assertThat(rows(live, "SELECT id FROM t WHERE id < 0")).containsExactly("-2");
+            }
+        }
+    }
+
+    private static void restartWithCopy(TestCluster cluster, Path from, Path to, String... options) throws IOException {
+        cluster.run("down").succeeded();
+        TestNodes.copyDisk(from, to);
+        cluster.run("up", options).succeeded();
+    }
+
+    /** Returns its position, once {@code live} has it. */
+    private static long commit(TestCluster cluster, String sql) throws SQLException {
+        try (Connection source = cluster.source()) {
+            update(source, sql);
+            try (Connection live = cluster.mirrorAfter("live", source)) {
+                return Long.parseLong(rows(live, "SELECT tidewater_position()").getFirst());
+            }
+        }
+    }
+
+    /** The rows, or the error's code. */
+    private static String read(TestCluster cluster, String database, String query) {
+        try (Connection mirror = cluster.mirror(database)) {
+            return rows(mirror, query).toString();
+        } catch (SQLException e) {
+            return e.getSQLState();
+        }
+    }
+}
