@@ -142,7 +142,7 @@ At first they were read only after their commit, moving to the faster reader hal
 What remains is the sender: about 300,000 of these rows a second, against an insert that writes 700,000. So the delay still grows with a transaction that is written this fast, and the split streams above would not cure it.
 
 PostgreSQL's own subscriber spools a streamed transaction and applies it at the commit, which would again make later commits wait for every row. Instead `ExpectedTables` passes rows to capture's chunks at once, under the tables that it expects the transaction's DDL
-to produce. The commit runs the DDL through the real catalog and compares. A wrong forecast costs a second reading, never a wrong row. Only what cannot be forecast is spooled. A chunk cannot be trimmed, so savepoints start new ones, at most four in a row.
+to produce. The commit runs the DDL through the real catalog and compares. A wrong forecast costs a second reading, never a wrong row. Only what cannot be forecast is spooled. Rollbacks to savepoints were followed too, until they proved to [make PostgreSQL skip rows](bugs/stream-skips-rows-after-a-rollback.md).
 
 Streaming had four traps, on both 15.18 and 18.6:
 

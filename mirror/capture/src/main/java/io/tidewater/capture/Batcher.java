@@ -1,6 +1,5 @@
 package io.tidewater.capture;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
@@ -145,27 +144,7 @@ final class Batcher implements ChangeSink {
 
     @Override
     public void abort(long transaction) {
-        rollBack(transaction, 0);
-        close(transaction);
-    }
-
-    @Override
-    public long savepoint(long transaction) {
-        OpenTransaction changes = changesOf(transaction);
-        if (changes.claimCutAtSavepoint()) {
-            spill(changes);
-        }
-        return changes.nextSequence();
-    }
-
-    @CanIgnoreReturnValue
-    @Override
-    public boolean rollBack(long transaction, long savepoint) {
-        OpenTransaction changes = changesOf(transaction);
-        long before = changes.weight();
-        boolean undone = changes.rollBack(savepoint, publisher::voidObjects);
-        openWeight += changes.weight() - before;
-        return undone;
+        close(transaction).discard(publisher::voidObjects);
     }
 
     @Override

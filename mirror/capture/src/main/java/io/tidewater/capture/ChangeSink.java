@@ -42,12 +42,6 @@ public interface ChangeSink {
 
     void abort(long transaction);
 
-    /** Names the present point among the transaction's rows and truncations. */
-    long savepoint(long transaction);
-
-    /** Undoes the rows and truncations since a savepoint. Returns false, and undoes none, if it lies inside a stored chunk. */
-    boolean rollBack(long transaction, long savepoint);
-
     /** Ends one transaction by making its changes part of another. So far they must have changed the rows of different tables. */
     void merge(long from, long into);
 }

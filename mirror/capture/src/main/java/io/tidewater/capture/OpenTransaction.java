@@ -1,7 +1,6 @@
 package io.tidewater.capture;
 
 import io.tidewater.base.Position;
-import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
@@ -28,11 +27,6 @@ final class OpenTransaction {
 
     private static final int RECYCLED_BYTES = 32 << 10;
 
-    /** A rollback can drop only whole chunks. So savepoints start chunks, but only so many in a row. */
-    private static final int CUTS_AT_SAVEPOINTS = 4;
-
-    private record Chunk(long firstSequence, CompletableFuture<List<TableSteps>> stored) {}
-
     private sealed interface Event {}
 
     /** Consecutive records of one table. */
@@ -52,13 +46,10 @@ final class OpenTransaction {
 
     private final List<Event> events = new ArrayList<>();
     private final List<Function<Position, SchemaChange>> schemaChanges = new ArrayList<>();
-    private final List<Chunk> chunks = new ArrayList<>();
+    private final List<CompletableFuture<List<TableSteps>>> chunks = new ArrayList<>();
     private ByteOutput records;
     private long nextSequence;
-    private long firstInMemory;
     private long weight;
-    private int cutsInARow;
-    private boolean cutting;
 
     /** Takes an empty buffer for its records. */
     OpenTransaction(ByteOutput records) {
@@ -132,75 +123,23 @@ final class OpenTransaction {
     void spill(Uploader uploader) {
         ChangeBuffer chunk = uploader.newBuffer();
         copyTo(chunk, null);
-        chunks.add(new Chunk(firstInMemory, uploader.upload(chunk)));
-        cutsInARow = cutting ? cutsInARow + 1 : 0;
-        cutting = false;
-        clearMemory();
-    }
-
-    private void clearMemory() {
+        chunks.add(uploader.upload(chunk));
         events.clear();
         records = new ByteOutput();
-        firstInMemory = nextSequence;
         weight = 0;
     }
 
-    long nextSequence() {
-        return nextSequence;
-    }
-
-    /** Whether to spill now, so that a savepoint here starts a chunk. */
-    boolean claimCutAtSavepoint() {
-        cutting = !events.isEmpty() && cutsInARow < CUTS_AT_SAVEPOINTS;
-        return cutting;
-    }
-
-    /** Undoes the changes from a sequence on, unless a chunk holds both some of them and earlier ones. */
-    boolean rollBack(long sequence, Consumer<List<String>> voidObjects) {
-        if (sequence > firstInMemory) {
-            keepInMemory(sequence);
-            return true;
-        }
-        List<Chunk> undone = chunks.stream()
-                .filter(chunk -> chunk.firstSequence() >= sequence)
-                .toList();
-        if ((undone.isEmpty() ? firstInMemory : undone.getFirst().firstSequence()) != sequence) {
-            return false;
-        }
-        chunks.subList(chunks.size() - undone.size(), chunks.size()).clear();
-        nextSequence = sequence;
-        clearMemory();
-        // If an upload fails, this epoch ends, and cleanup takes all that it left unpublished.
-        var _ = stepsOf(undone)
+    /** Ends it without a commit. If an upload fails, this epoch ends, and cleanup takes all that it left unpublished. */
+    void discard(Consumer<List<String>> voidObjects) {
+        var _ = storedSteps()
                 .thenAccept(tables -> voidObjects.accept(tables.stream()
                         .flatMap(table -> table.segments().stream())
                         .map(segment -> segment.file().object())
                         .distinct()
                         .toList()));
-        return true;
     }
 
-    /** Takes the changes in memory anew, up to the sequence. */
-    private void keepInMemory(long end) {
-        List<Event> all = List.copyOf(events);
-        byte[] bytes = records.array();
-        nextSequence = firstInMemory;
-        clearMemory();
-        for (int i = 0; nextSequence < end; i++) {
-            switch (all.get(i)) {
-                case Truncate truncate -> truncate(truncate.tableId());
-                case Rows rows -> {
-                    var in = new ByteInput("A buffered change", bytes, rows.start, rows.end);
-                    while (in.remaining() > 0 && nextSequence < end) {
-                        RowRecords.read(
-                                in, (operation, offset, length) -> row(rows.table, operation, bytes, offset, length));
-                    }
-                }
-            }
-        }
-    }
-
-    /** Takes over the changes of a transaction that has rows of other tables only. There is no rolling back after this. */
+    /** Takes over the changes of a transaction that has rows of other tables only. */
     void append(OpenTransaction other, Uploader uploader) {
         schemaChanges.addAll(other.schemaChanges);
         if (other.nextSequence > 0) {
@@ -220,13 +159,13 @@ final class OpenTransaction {
     }
 
     /** The steps of the chunks in order, once they are stored. */
-    private static CompletableFuture<List<TableSteps>> stepsOf(List<Chunk> chunks) {
-        return Uploader.allOf(chunks.stream().map(Chunk::stored).toList())
+    private CompletableFuture<List<TableSteps>> storedSteps() {
+        return Uploader.allOf(List.copyOf(chunks))
                 .thenApply(stored -> stored.stream().flatMap(List::stream).toList());
     }
 
     CompletableFuture<List<TableSteps>> committedChunks(Commit commit) {
-        return stepsOf(chunks)
+        return storedSteps()
                 .thenApply(tables -> tables.stream()
                         .map(table -> new TableSteps(
                                 table.tableId(),

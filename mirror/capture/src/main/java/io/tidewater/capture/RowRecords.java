@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * reads the log only copies such records, and leaves turning them into columns to the encoders.
  */
 final class RowRecords {
-    private static final Operation[] OPERATIONS = Operation.values();
-
     private static final int HUGE_ROW_BYTES = 4 << 20;
 
     private RowRecords() {}
@@ -37,18 +35,6 @@ final class RowRecords {
         out.writeVarLong(length);
         out.write(operation.ordinal());
         out.write(row, offset, length);
-    }
-
-    interface Visitor {
-        void row(Operation operation, int offset, int length);
-    }
-
-    /** Passes over one record. */
-    static void read(ByteInput in, Visitor visitor) {
-        in.readVarLong();
-        int length = in.readVarInt();
-        Operation operation = in.readChoice(OPERATIONS);
-        visitor.row(operation, in.skip(length), length);
     }
 
     /** Roughly the bytes that a row takes as a record and as columns together. Encoding copies a huge one whole. */

@@ -35,10 +35,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -304,34 +302,6 @@ class CaptureTest {
         assertThat(published().changes).isEmpty();
         assertThat(published().entries.stream().flatMap(entry -> entry.voidedObjects().stream()))
                 .isNotEmpty()
-                .containsExactlyInAnyOrderElementsOf(dataObjects());
-    }
-
-    /** A chunk holds about a hundred rows, and the first four savepoints in a row start one. */
-    @ParameterizedTest
-    @CsvSource({"0, 5, true", "3, 500, true", "6, 5, true", "6, 500, false"})
-    void aRollbackKeepsExactlyWhatCameBeforeItsSavepointOrDoesNothing(int earlierSavepoints, int rows, boolean undone) {
-        createTable(source);
-        insert(source, 2, 0, 1);
-        for (int key = 1; key <= earlierSavepoints; key++) {
-            source.append(2, sink -> sink.savepoint(2));
-            insert(source, 2, key, key + 1);
-        }
-        var savepoint = new AtomicLong();
-        source.append(2, sink -> savepoint.set(sink.savepoint(2)));
-        source.truncate(2, TABLE);
-        insert(source, 2, 100, 100 + rows);
-        source.append(2, sink -> assertThat(sink.rollBack(2, savepoint.get())).isEqualTo(undone));
-        if (undone) {
-            source.forgetLast(2, 1 + rows);
-        }
-        insert(source, 2, 1000, 1003);
-        source.commit(2);
-        run(capture, Duration.ofSeconds(3));
-
-        assertThat(published().changes).isEqualTo(source.committed);
-        assertThat(published().entries.stream()
-                        .flatMap(entry -> Stream.concat(entry.objects().stream(), entry.voidedObjects().stream())))
                 .containsExactlyInAnyOrderElementsOf(dataObjects());
     }
 

@@ -19,6 +19,7 @@ import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.decode.ChangeDecoder;
 import io.tidewater.postgres.decode.LookAhead;
 import io.tidewater.postgres.decode.SourceValues;
+import io.tidewater.postgres.decode.StreamDoubts;
 import io.tidewater.postgres.decode.StreamedTransactions;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
@@ -52,6 +53,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the log from one resume to the next failure, on capture's thread. It starts in one of the first two stages:
@@ -64,6 +67,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class LogFollower implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
     private static final int BYTES_PER_READ = 2 << 20;
 
     /** Nothing is published during a read, and under steady commits the queue may never be empty. */
@@ -111,6 +115,7 @@ final class LogFollower implements AutoCloseable {
     private volatile Stage stage;
     private volatile boolean hasPublished;
     private final LongAdder commits = new LongAdder();
+    private final LongAdder rereads = new LongAdder();
     private volatile long publishedPosition;
     private long receivedNanos;
     private volatile long silentNanos;
@@ -168,6 +173,8 @@ final class LogFollower implements AutoCloseable {
                 lookAhead,
                 housekeeper::tick,
                 context.get(Settings.SOURCE_MAX_TABLE_WAIT));
+        var doubts =
+                new StreamDoubts(receipts::link, continued.map(Bookmark::commit).orElse(start.from()));
         this.changes = new ChangeDecoder(
                 catalog,
                 ddl,
@@ -182,9 +189,10 @@ final class LogFollower implements AutoCloseable {
                 database.messagePrefix(),
                 receipts,
                 waits,
+                doubts,
                 () -> stage == Stage.REBUILDING);
-        this.streamed =
-                new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
+        this.streamed = new StreamedTransactions(
+                database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead, doubts);
         this.lastCommit = start.from();
         this.catalogKey = continued.map(Bookmark::catalog).orElse("");
         // A catalog of version 0.2.0 is whole only with its own bookmark, so no other may name it.
@@ -314,8 +322,14 @@ final class LogFollower implements AutoCloseable {
                 return done;
             };
         } catch (StreamedTransactions.ReadAgain e) {
+            rereads.increment();
             hints.unstreamedThrough = commit.end();
-            throw new ResumeRequest(String.valueOf(e.getMessage()));
+            if (e.hasBegun()) {
+                throw new ResumeRequest(String.valueOf(e.getMessage()));
+            }
+            LOG.info("Later commits wait: {}", e.getMessage());
+            streamed.abortAll();
+            slot.readAgain(lastCommit, commit.end());
         }
     }
 
@@ -434,7 +448,8 @@ final class LogFollower implements AutoCloseable {
                 slot.standbyStretches(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
-                slot.queue().streamedMessages());
+                slot.queue().streamedMessages(),
+                rereads.sum());
     }
 
     record Progress(
@@ -455,8 +470,8 @@ final class LogFollower implements AutoCloseable {
             long standbyStretches,
             long stalls,
             Duration streamSilence,
-
-            long streamedMessages) {}
+            long streamedMessages,
+            long rereads) {}
 
     private final class Published implements SourceAuditor.Mirror, Copier.Published {
         @Override

@@ -66,6 +66,7 @@ public final class PostgresCaptureNode implements Node {
         metrics.watch("failed_catch_ups_total", progress, LogFollower.Progress::failedCatchUps);
         metrics.watch("stream_stalls_total", progress, LogFollower.Progress::stalls);
         metrics.watch("streamed_changes_total", progress, LogFollower.Progress::streamedMessages);
+        metrics.watch("transactions_read_again_total", progress, LogFollower.Progress::rereads);
         metrics.watch("copied_rows_total", progress, LogFollower.Progress::copiedRows);
         metrics.watch("audited_rows_total", progress, LogFollower.Progress::auditedRows);
         metrics.watch("audit_repairs_total", progress, LogFollower.Progress::auditRepairs);

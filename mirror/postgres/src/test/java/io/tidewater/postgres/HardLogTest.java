@@ -7,11 +7,13 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Programs;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -84,6 +86,31 @@ class HardLogTest extends OnEachVersion {
                 .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.threadId()))
                 .max()
                 .orElseThrow();
+    }
+
+    @Test
+    @KnownBug(value = "Some releases of PostgreSQL cannot decode it", failsWith = "is copied", intermittent = true)
+    void ddlThatIsRepeatedAfterARollbackAndAVacuumCopiesNothing() throws SQLException {
+        String vacuum = "VACUUM (INDEX_CLEANUP ON, TRUNCATE false) pg_class";
+        String grant = "GRANT SELECT ON t TO PUBLIC";
+        String rename = "ALTER TABLE t RENAME TO u";
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.sql(vacuum);
+        long history = rig.history();
+        try (var session = new OpenSession(rig)) {
+            session.run("SAVEPOINT trial", grant, rename);
+            session.run(
+                    "DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TEMP TABLE s%s ()', i); END LOOP; END $$");
+            session.run("ROLLBACK TO trial; RELEASE trial");
+            rig.sql(vacuum);
+            session.run(grant, "INSERT INTO t VALUES (1)", rename, "COMMIT");
+        }
+        rig.caughtUp();
+        Eventually.until("status is clear", () -> rig.problems().isEmpty());
+
+        rig.assertMirrored();
+        assertThat(rig.history()).as("nothing is copied").isEqualTo(history);
     }
 
     /** The value is no label of its column's type, so the sender fails each time that it comes to it. */

@@ -7,7 +7,6 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,8 @@ class OpenTransactionsTest extends OnEachVersion {
         rig.sql("ALTER TABLE t REPLICA IDENTITY FULL");
         long epoch = rig.epoch();
         interleave();
-        assertThat(rig.epoch()).as("nothing was read again").isEqualTo(epoch);
+        assertThat(rig.epoch()).as("capture did not resume").isEqualTo(epoch);
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
     }
 
     /** Here the first update that leaves out a large value costs a resume. */
@@ -43,9 +43,9 @@ class OpenTransactionsTest extends OnEachVersion {
     }
 
     private void interleave() throws SQLException {
-        try (var first = new Session();
-                var second = new Session();
-                var aborted = new Session()) {
+        try (var first = new OpenSession(rig);
+                var second = new OpenSession(rig);
+                var aborted = new OpenSession(rig)) {
             first.stream(insert("t", 1, 3000));
             second.stream(insert("t", 5001, 8000), insert("bag", 1, 3000));
             aborted.stream(insert("t", 10_001, 13_000), "CREATE TABLE never (id int)", insert("bag", 1, 3000));
@@ -61,11 +61,29 @@ class OpenTransactionsTest extends OnEachVersion {
     }
 
     @Test
-    void ddlTruncationsAndSavepointsNeedNoSecondReadingAndNoCopy() throws SQLException {
+    void ddlTruncationsAndReleasedSavepointsNeedNoSecondReading() throws SQLException {
+        long epoch = rig.epoch();
+        rig.settled();
+        try (var session = new OpenSession(rig)) {
+            session.stream(insert("t", 1, 2000), "TRUNCATE t", insert("t", 1, 3000));
+            session.stream("ALTER TABLE t RENAME v TO w; SAVEPOINT a; SAVEPOINT b", "UPDATE t SET w = 'no'");
+            session.stream("RELEASE b; ALTER TABLE t ADD n int DEFAULT 7", "UPDATE t SET n = id WHERE id > 500");
+            rig.sql(insert("bag", 1, 3000));
+            session.stream("CREATE TABLE fresh (id int PRIMARY KEY, v text)", insert("fresh", 1, 3000));
+            session.run("COMMIT");
+        }
+        rig.assertMirrored();
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
+        assertThat(rig.report().gauge("copied_rows_total")).hasValue(0);
+        assertThat(rig.epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void rollbacksToSavepointsNeedNoResumeAndNoCopy() throws SQLException {
         long epoch = rig.epoch();
         List<Integer> ids = ids(rig.settled());
         rig.sql("CREATE TABLE other (id int)");
-        try (var session = new Session()) {
+        try (var session = new OpenSession(rig)) {
             session.stream(insert("t", 1, 2000), "TRUNCATE t", insert("t", 1, 3000));
             session.stream("ALTER TABLE t RENAME v TO w; SAVEPOINT a; SAVEPOINT b", "UPDATE t SET w = 'no'");
             session.stream("RELEASE b", insert("t", 3001, 5000));
@@ -85,7 +103,7 @@ class OpenTransactionsTest extends OnEachVersion {
     @ValueSource(strings = {"TRUNCATE t", "ALTER TABLE t RENAME v TO w; DROP TABLE bag"})
     void ddlThatIsRolledBackLeavesNoTrace(String ddl) throws SQLException {
         List<Integer> ids = ids(rig.settled());
-        try (var session = new Session()) {
+        try (var session = new OpenSession(rig)) {
             session.stream(insert("t", 1, 2000), "SAVEPOINT a", ddl, insert("t", 2001, 4000));
             session.run("ROLLBACK TO a", insert("t", 4001, 6000), "COMMIT");
         }
@@ -95,7 +113,7 @@ class OpenTransactionsTest extends OnEachVersion {
     /** After a restart PostgreSQL streams the savepoint's rows from its disk, and then omits their abort. */
     @Test
     void aRollbackThatPostgresDoesNotReportIsFoundOut() throws Exception {
-        try (var session = new Session()) {
+        try (var session = new OpenSession(rig)) {
             session.stream("INSERT INTO t VALUES (0, 'kept'); SAVEPOINT a; DROP TABLE bag", insert("t", 1, 20_000));
             restartCapture();
             session.stream("SAVEPOINT b", insert("t", 30_001, 32_000));
@@ -106,8 +124,8 @@ class OpenTransactionsTest extends OnEachVersion {
 
     @Test
     void crashesInTheMiddleKeepOnlyWhatCommitted() throws Exception {
-        try (var committed = new Session();
-                var lost = new Session()) {
+        try (var committed = new OpenSession(rig);
+                var lost = new OpenSession(rig)) {
             committed.stream(insert("t", 1, 3000), insert("bag", 1, 3000));
             lost.stream(insert("t", 5001, 8000));
             restartCapture();
@@ -126,7 +144,7 @@ class OpenTransactionsTest extends OnEachVersion {
     @Test
     void aTransactionWithNothingLeftIsNotWhereCaptureResumes() throws Exception {
         List<Integer> ids = ids(rig.settled());
-        try (var session = new Session()) {
+        try (var session = new OpenSession(rig)) {
             session.stream("SAVEPOINT a", insert("t", 1, 3000));
             session.run("ROLLBACK TO a; COMMIT");
         }
@@ -142,7 +160,7 @@ class OpenTransactionsTest extends OnEachVersion {
     @Test
     void aTableThatChangesUnderAnOpenTransactionComesOutRight() throws SQLException {
         rig.sql("CREATE TABLE prices (id int PRIMARY KEY, v text, price numeric(9,2))");
-        try (var session = new Session()) {
+        try (var session = new OpenSession(rig)) {
             session.stream(insert("prices", 1, 3000));
             rig.sql("INSERT INTO prices VALUES (0, 'makes the column text', 'NaN')");
             session.run(insert("t", 1, 3000), insert("prices", 3001, 6000));
@@ -157,7 +175,7 @@ class OpenTransactionsTest extends OnEachVersion {
                 CREATE OR REPLACE FUNCTION #.emit(message json) RETURNS void LANGUAGE sql AS $$
                   SELECT pg_logical_emit_message(true, #.message_prefix(), convert_to(message::text, 'UTF8'))
                 $$""".replace("#", SourceDatabase.of(rig.config()).name()));
-        try (var session = new Session()) {
+        try (var session = new OpenSession(rig)) {
             session.stream(insert("t", 1, 3000), "SAVEPOINT a; DROP TABLE bag", insert("t", 3001, 6000));
             session.run("ROLLBACK TO a; COMMIT");
         }
@@ -175,7 +193,7 @@ class OpenTransactionsTest extends OnEachVersion {
         }
         int nextId = 1;
         for (int round = 0; round < 3; round++) {
-            try (var session = new Session()) {
+            try (var session = new OpenSession(rig)) {
                 List<String> savepoints = new ArrayList<>();
                 for (int step = 0; step < 40; step++) {
                     String table = random.nextInt(8) == 0 ? "bag" : "t";
@@ -231,37 +249,5 @@ class OpenTransactionsTest extends OnEachVersion {
         rig.stopCapture();
         rig.startCapture();
         rig.settled();
-    }
-
-    /** One open transaction. */
-    private final class Session implements AutoCloseable {
-        private final Connection connection = rig.connect();
-
-        Session() throws SQLException {
-            run("BEGIN");
-        }
-
-        void run(String... statements) throws SQLException {
-            for (String sql : statements) {
-                connection.createStatement().execute(sql);
-            }
-        }
-
-        /** Returns once capture has received some of it. */
-        void stream(String... statements) throws SQLException {
-            double before = streamedChanges();
-            run(statements);
-            rig.settled();
-            assertThat(streamedChanges()).isGreaterThan(before);
-        }
-
-        private double streamedChanges() {
-            return rig.report().gauge("streamed_changes_total").orElseThrow();
-        }
-
-        @Override
-        public void close() throws SQLException {
-            connection.close();
-        }
     }
 }

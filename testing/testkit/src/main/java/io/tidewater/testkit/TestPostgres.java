@@ -36,10 +36,12 @@ public final class TestPostgres implements AutoCloseable {
         }
     }
 
-    /** @param version 15 or 18 */
+    /** @param version 15 or 18. With {@code -Dtidewater.postgres=FOLDER}, the programs there stand in for 15. */
     public static TestPostgres start(int version, String... settings) {
         return start(
-                version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version),
+                version == 15
+                        ? Path.of(System.getProperty("tidewater.postgres", "/usr/lib/postgresql/15/bin"))
+                        : Programs.installed("postgresql-" + version),
                 settings);
     }
 

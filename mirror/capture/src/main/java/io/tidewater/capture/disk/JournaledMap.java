@@ -26,7 +26,10 @@ import org.rocksdb.WriteOptions;
 public final class JournaledMap implements AutoCloseable {
     private static final byte OWN = (byte) 0xFF;
     private static final byte[] TALLY = {OWN};
-    private static final byte[] MARKER = {OWN, 0};
+
+    /** Up to version 0.5.0 it lacked the last byte. Such a map may hold rows that were never committed, and so starts empty. */
+    private static final byte[] MARKER = {OWN, 0, 1};
+
     private static final byte JOURNAL = 1;
     private static final int ABSENT = -1;
     private static final int UNDOS_PER_WRITE = 10_000;

@@ -60,19 +60,6 @@ public final class Spool implements AutoCloseable {
         }
     }
 
-    /** Goes back to an earlier {@link #size}. */
-    public void truncate(long earlier) {
-        try {
-            if (open != null) {
-                open.out().flush();
-                open.channel().truncate(earlier);
-                size = earlier;
-            }
-        } catch (IOException e) {
-            throw failed(e);
-        }
-    }
-
     public byte @Nullable [] next() {
         if (open == null || size == 0) {
             return null;

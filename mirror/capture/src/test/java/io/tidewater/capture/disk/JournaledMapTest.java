@@ -1,5 +1,6 @@
 package io.tidewater.capture.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +74,21 @@ class JournaledMapTest {
         }
         try (var map =
                 new JournaledMap(Environment.SYSTEM, folder, 2, Optional.of(new JournaledMap.Point(run, position)))) {
+            map.recover();
+            assertThat(contents(map)).isEmpty();
+        }
+    }
+
+    @Test
+    void aMapThatMayHoldUncommittedRowsOfAnEarlierVersionStartsEmpty(@TempDir Path folder) {
+        try (var store = LocalStore.lasting(folder)) {
+            store.use((map, writes) -> {
+                map.put(writes, Ints.toByteArray(0), Ints.toByteArray(0));
+                map.put(writes, new byte[] {-1, 0}, "{\"reached\": {\"run\": 1, \"position\": 10}}".getBytes(UTF_8));
+                return map;
+            });
+        }
+        try (var map = new JournaledMap(Environment.SYSTEM, folder, 2, Optional.of(new JournaledMap.Point(1, 10)))) {
             map.recover();
             assertThat(contents(map)).isEmpty();
         }

@@ -54,6 +54,7 @@ public final class ChangeDecoder {
     private final StreamWaits waits;
     private final BooleanSupplier isRebuilding;
     private final DoubtfulNotices doubtful;
+    private final StreamDoubts streamDoubts;
     private final Map<Long, RelationLayout> relations = new HashMap<>();
     private final Map<Long, RowEvents> decoders = new HashMap<>();
     private final RowEvents.Scratch scratch;
@@ -91,8 +92,10 @@ public final class ChangeDecoder {
             String noticePrefix,
             Receipts receipts,
             StreamWaits waits,
+            StreamDoubts streamDoubts,
             BooleanSupplier isRebuilding) {
         this.waits = waits;
+        this.streamDoubts = streamDoubts;
         this.isRebuilding = isRebuilding;
         this.receipts = receipts;
         this.lookAhead = lookAhead;
@@ -213,7 +216,7 @@ public final class ChangeDecoder {
         }
         switch (receipts.judge(transaction, logged.place)) {
             case GENUINE -> follow(logged.notice());
-            case DOUBTFUL -> followUnproven(logged, doubtful::follow);
+            case DOUBTFUL -> followUnproven(logged, this::doubt);
             case OLD -> followUnproven(logged, this::follow);
             case FORGED -> {}
         }
@@ -232,7 +235,13 @@ public final class ChangeDecoder {
         }
     }
 
+    private void doubt(Notice notice) {
+        streamDoubts.noticed(notice, startOfCommit);
+        doubtful.follow(notice);
+    }
+
     private void follow(Notice notice) {
+        streamDoubts.noticed(notice, startOfCommit);
         switch (notice) {
             case Notice.Described described -> ddl.describe(described);
             case Notice.Renamed renamed -> ddl.renamed(renamed);
@@ -329,11 +338,6 @@ public final class ChangeDecoder {
         try (RowScan scan = mirrorWriter.omittedValues().lookUp(table, update, upcomingKeys(table))) {
             return waits.attempt(table, scan) == RowScan.Outcome.UNFINISHED;
         }
-    }
-
-    /** Whether rows that were passed on while their transaction was open are still in their right place. */
-    boolean takesEarlyRows(MirroredTable table) {
-        return !catalog.isClosed(table) && !mirrorWriter.notesRows(table);
     }
 
     private boolean misfit(String reason) {

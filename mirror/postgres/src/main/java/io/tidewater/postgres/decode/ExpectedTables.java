@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,10 @@ final class ExpectedTables {
         this.catalog = catalog;
         this.early = early;
         this.scratch = scratch;
-        this.toCapture = (table, operation, row) -> early.row(table, operation, row.buffer(), row.length());
+        this.toCapture = (table, operation, row) -> {
+            early.row(table, operation, row.buffer(), row.length());
+            return true;
+        };
     }
 
     List<Step> steps() {
@@ -106,14 +110,23 @@ final class ExpectedTables {
         return true;
     }
 
-    /** Forgets all but the first steps. */
-    void rollBack(int keptSteps) {
-        List<Step> kept = List.copyOf(steps.subList(0, keptSteps));
-        steps.clear();
-        relations.clear();
-        foreseen.clear();
-        targets.clear();
-        kept.forEach(this::add);
+    /** Whether rows that went early are in their right place, given the table to which their relation belongs now. */
+    boolean holds(Assumed assumed, @Nullable MirroredTable now) {
+        return assumed.table().equals(now) && takesEarlyRows(assumed.table());
+    }
+
+    /** A table that has changed under the rows that came before the transaction's first notice. */
+    Optional<MirroredTable> overtaken() {
+        return steps.stream()
+                .takeWhile(step -> !(step instanceof Noticed))
+                .flatMap(step -> step instanceof Assumed assumed && !holds(assumed, catalog.ownerOf(assumed.leaf()))
+                        ? Stream.of(assumed.table())
+                        : Stream.empty())
+                .findFirst();
+    }
+
+    private boolean takesEarlyRows(MirroredTable table) {
+        return !catalog.isClosed(table) && early.accepts(table);
     }
 
     private @Nullable Target target(long leaf) {
@@ -128,9 +141,7 @@ final class ExpectedTables {
 
     private @Nullable MirroredTable assume(long leaf) {
         MirroredTable table = lookUp(leaf);
-        return table != null && !catalog.isClosed(table) && early.accepts(table) && add(new Assumed(leaf, table))
-                ? table
-                : null;
+        return table != null && takesEarlyRows(table) && add(new Assumed(leaf, table)) ? table : null;
     }
 
     private @Nullable MirroredTable lookUp(long oid) {

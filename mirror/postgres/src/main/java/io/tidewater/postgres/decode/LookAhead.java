@@ -129,6 +129,7 @@ public final class LookAhead {
             switch (type) {
                 case 'S' -> inBlock = true;
                 case 'E', MessageQueue.STREAMS_LOST -> inBlock = false;
+                case 'c' -> goesOn = false; // What was streamed of it may lack rows.
                 case 'B' -> {
                     message.skip(2 * Long.BYTES); // The commit's start and time.
                     goesOn = visitor.begin(message.readInt());

@@ -2,9 +2,7 @@ package io.tidewater.postgres.decode;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterators;
 import io.tidewater.capture.disk.Spool;
-import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.schema.MirrorCatalog;
@@ -12,19 +10,24 @@ import io.tidewater.postgres.slot.Message;
 import io.tidewater.postgres.slot.MessageQueue;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions that PostgreSQL is streaming in interleaved blocks, each until it aborts or its commit has been worked through. */
 public final class StreamedTransactions implements AutoCloseable {
-    private static final int IDS_PER_QUERY = 50_000;
-
-    /** What was streamed cannot be trusted, so the transaction must be read again after its commit. */
+    /** What was streamed cannot be used, so the transaction must be read again, whole. */
     public static final class ReadAgain extends RuntimeException {
-        private ReadAgain(String reason) {
+        private final boolean hasBegun;
+
+        private ReadAgain(String reason, boolean hasBegun) {
             super("a large transaction is read again, since " + reason);
+            this.hasBegun = hasBegun;
+        }
+
+        /** Whether some of it has taken effect, which only a resume undoes. */
+        public boolean hasBegun() {
+            return hasBegun;
         }
     }
 
@@ -34,6 +37,7 @@ public final class StreamedTransactions implements AutoCloseable {
     private final MirrorWriter mirrorWriter;
     private final ChangeDecoder changes;
     private final LookAhead lookAhead;
+    private final StreamDoubts doubts;
     private final RowEvents.Scratch scratch;
     private final Message spooled = new Message();
     private final Map<Integer, StreamedTransaction> open = new HashMap<>();
@@ -46,7 +50,9 @@ public final class StreamedTransactions implements AutoCloseable {
             MirrorCatalog catalog,
             MirrorWriter mirrorWriter,
             ChangeDecoder changes,
-            LookAhead lookAhead) {
+            LookAhead lookAhead,
+            StreamDoubts doubts) {
+        this.doubts = doubts;
         this.database = database;
         this.folder = folder;
         this.catalog = catalog;
@@ -62,10 +68,7 @@ public final class StreamedTransactions implements AutoCloseable {
             case 'S' -> inBlock = open.computeIfAbsent(message.readInt(), this::begin);
             case 'E' -> inBlock = null;
             case 'A' -> abort(message.readInt(), message.readInt());
-            case MessageQueue.STREAMS_LOST -> {
-                List.copyOf(open.keySet()).forEach(id -> abort(id, id));
-                inBlock = null;
-            }
+            case MessageQueue.STREAMS_LOST -> abortAll();
             default -> {
                 if (inBlock == null) {
                     return false;
@@ -73,7 +76,16 @@ public final class StreamedTransactions implements AutoCloseable {
                 inBlock.take(bytes, offset);
             }
         }
+        if (inBlock != null) {
+            inBlock.reached(Message.placeOfStreamed(bytes));
+        }
         return true;
+    }
+
+    /** They will come again from their start. */
+    public void abortAll() {
+        List.copyOf(open.keySet()).forEach(id -> abort(id, id));
+        inBlock = null;
     }
 
     private StreamedTransaction begin(int id) {
@@ -89,7 +101,7 @@ public final class StreamedTransactions implements AutoCloseable {
     private void abort(int id, int subtransactionId) {
         StreamedTransaction transaction = open.get(id);
         if (transaction != null && id != subtransactionId) {
-            transaction.rollBack(subtransactionId);
+            transaction.giveUp("it rolled back to a savepoint");
         } else if (transaction != null) {
             transaction.early.abort();
             end(transaction);
@@ -104,12 +116,9 @@ public final class StreamedTransactions implements AutoCloseable {
      */
     public boolean commit(int id, long startOfCommit, boolean published) {
         StreamedTransaction transaction = requireNonNull(open.get(id));
-        transaction.givenUp().ifPresent(reason -> {
-            throw new ReadAgain(reason);
+        doubts.about(transaction).ifPresent(reason -> {
+            throw new ReadAgain(reason, false);
         });
-        if (keepsAbortedWork(transaction)) {
-            throw new ReadAgain("PostgreSQL did not report a rollback to a savepoint");
-        }
         committing = transaction;
         changes.begin(id, startOfCommit, published);
         if (published) {
@@ -123,9 +132,11 @@ public final class StreamedTransactions implements AutoCloseable {
                 case ExpectedTables.Noticed noticed -> changes.notice(noticed.logged());
                 case ExpectedTables.Truncated truncated -> changes.noteTruncation(truncated.leaves());
                 case ExpectedTables.Assumed assumed -> {
-                    if (!assumed.table().equals(changes.writing(assumed.leaf()))
-                            || (!published && !changes.takesEarlyRows(assumed.table()))) {
-                        throw new ReadAgain(assumed.table().source() + " changed while it was open");
+                    if (!transaction.expectedTables.holds(assumed, changes.writing(assumed.leaf()))) {
+                        throw new ReadAgain(
+                                "its DDL did not leave %s as expected"
+                                        .formatted(assumed.table().source()),
+                                true);
                     }
                 }
             }
@@ -151,29 +162,6 @@ public final class StreamedTransactions implements AutoCloseable {
             replayed += message.length;
         }
         return false;
-    }
-
-    /** PostgreSQL sends no abort for a subtransaction whose changes it had all spilled to disk before it streamed them. */
-    private boolean keepsAbortedWork(StreamedTransaction transaction) {
-        Iterator<List<Integer>> batches =
-                Iterators.partition(transaction.subtransactionIds().iterator(), IDS_PER_QUERY);
-        if (!batches.hasNext()) {
-            return false;
-        }
-        try (SourceConnection link = database.connect()) {
-            long recent = link.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint");
-            return Iterators.any(
-                    batches,
-                    ids -> link.test(
-                            "SELECT bool_or(coalesce(pg_xact_status(id::text::xid8), 'aborted') = 'aborted') FROM unnest(?) id",
-                            ids.stream().mapToLong(id -> widen(id, recent)).toArray()));
-        }
-    }
-
-    /** The 64-bit id, given another that is less than 2^31 away. */
-    private static long widen(int id, long near) {
-        int distance = id - (int) near;
-        return near + distance;
     }
 
     private void end(StreamedTransaction transaction) {

@@ -4,6 +4,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.MinorRelease;
 import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
@@ -188,6 +189,21 @@ public final class Readiness {
                         : "Holds log until the mirror has it, without a bound, because source.guard is off.");
         lines.addAll(Clashes.lesser(link));
         lines.addAll(NeededCalls.drawbacks(link));
+        lines.addAll(drawbacks(MinorRelease.of(link)));
+        return lines;
+    }
+
+    private static List<String> drawbacks(MinorRelease release) {
+        List<String> lines = new ArrayList<>();
+        if (!release.streamsAndSkipsSoundly()) {
+            lines.add(
+                    "Reads large transactions only after their commits, because PostgreSQL %s can skip rows when it streams. Its later minor releases do not need that."
+                            .formatted(release));
+        }
+        release.neededForRepeatedDdl()
+                .ifPresent(needed -> lines.add(
+                        "May copy every table again if a transaction repeats DDL that it rolled back to a savepoint, because PostgreSQL can fail to decode that before %s."
+                                .formatted(needed)));
         return lines;
     }
 

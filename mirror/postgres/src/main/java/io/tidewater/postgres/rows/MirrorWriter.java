@@ -37,7 +37,7 @@ public final class MirrorWriter {
     private final ByteOutput numbered = new ByteOutput();
     private final RowWriter deletion = new RowWriter();
 
-    /** The tables whose copied rows may await the next commit. */
+    /** The tables whose changes await the next commit. */
     private final Set<Integer> unsettled = new HashSet<>();
 
     private final Map<Integer, Watcher> watchers = new HashMap<>();
@@ -73,11 +73,6 @@ public final class MirrorWriter {
      * @return false if the row to delete is not in the mirror
      */
     public boolean row(MirroredTable table, Operation operation, byte[] row, int offset, int length) {
-        return row(TRANSACTION, table, operation, row, offset, length);
-    }
-
-    private boolean row(
-            long transaction, MirroredTable table, Operation operation, byte[] row, int offset, int length) {
         TableSchema schema = table.schema();
         if (!schema.hasRowId()) {
             if (operation != Operation.DELETE && omittedValues.tracks(table)) {
@@ -87,7 +82,7 @@ public final class MirrorWriter {
             if (watcher != null) {
                 watcher.changed(table, row, offset);
             }
-            sink.row(transaction, schema, operation, row, offset, length);
+            sink.row(changing(schema), schema, operation, row, offset, length);
             return true;
         }
         if (operation == Operation.DELETE) {
@@ -96,11 +91,21 @@ public final class MirrorWriter {
             return id.isPresent();
         }
         index.add(table, row, offset, length, nextRowId);
+        insertUnderNextId(changing(schema), schema, row, offset, length);
+        return true;
+    }
+
+    /** Notes that the next commit changes the table, and returns its transaction. */
+    private long changing(TableSchema schema) {
+        unsettled.add(schema.id());
+        return TRANSACTION;
+    }
+
+    private void insertUnderNextId(long transaction, TableSchema schema, byte[] row, int offset, int length) {
         numbered.resize(0);
         numbered.write(row, offset, length - 1);
         numbered.writeZigZag(nextRowId++);
         sink.row(transaction, schema, Operation.INSERT, numbered.array(), 0, numbered.size());
-        return true;
     }
 
     /**
@@ -110,7 +115,7 @@ public final class MirrorWriter {
     public void rowUnderNewKey(MirroredTable table, byte[] row, int offset, int length) {
         if (length < LARGE_ROW_BYTES
                 && table.lacking().isEmpty()) { // An attached partition's keys may have been here before.
-            sink.row(TRANSACTION, table.schema(), Operation.INSERT, row, offset, length);
+            sink.row(changing(table.schema()), table.schema(), Operation.INSERT, row, offset, length);
         } else {
             row(table, Operation.INSERT, row, offset, length);
         }
@@ -146,7 +151,7 @@ public final class MirrorWriter {
         deletion.begin(schema.columns().size());
         schema.sourceColumns().forEach(_ -> deletion.addNull());
         deletion.addLong(rowId);
-        sink.row(TRANSACTION, schema, Operation.DELETE, deletion.buffer(), 0, deletion.length());
+        sink.row(changing(schema), schema, Operation.DELETE, deletion.buffer(), 0, deletion.length());
     }
 
     private void touch(TableSchema schema) {
@@ -177,7 +182,7 @@ public final class MirrorWriter {
         Optional.ofNullable(watchers.get(table.id())).ifPresent(Watcher::truncated);
         index.clear(table);
         touch(table.schema());
-        sink.truncate(TRANSACTION, table.schema());
+        sink.truncate(changing(table.schema()), table.schema());
     }
 
     public void commit(long position, long timeMicros, Supplier<SourceCursor> cursor) {
@@ -198,7 +203,10 @@ public final class MirrorWriter {
         return new Early(TRANSACTION + 1 + Integer.toUnsignedLong(transactionId));
     }
 
-    /** The rows of a transaction that is still open. Capture stores them in chunks, while other commits pass. */
+    /**
+     * The rows of a transaction that is still open. Capture stores them in chunks, while other commits pass. They use up
+     * row ids, and leave no other trace until they {@link #join} a commit.
+     */
     public final class Early {
         private final long transaction;
         private final Map<Integer, TableSchema> truncated = new HashMap<>();
@@ -207,26 +215,30 @@ public final class MirrorWriter {
             this.transaction = transaction;
         }
 
+        /**
+         * Whether the table's rows need nothing but their chunks, and no change that must come before them awaits the next
+         * commit. That can change at any time, so it must be asked again at the transaction's own commit.
+         */
         public boolean accepts(MirroredTable table) {
-            return !notesRows(table) && !unsettled.contains(table.id()) && !table.isPartial();
+            return !index.covers(table)
+                    && !omittedValues.tracks(table)
+                    && !watchers.containsKey(table.id())
+                    && !unsettled.contains(table.id())
+                    && !table.isPartial();
         }
 
         /** Only inserts, if the table has no key. */
-        public boolean row(MirroredTable table, Operation operation, byte[] row, int length) {
-            return MirrorWriter.this.row(transaction, table, operation, row, 0, length);
+        public void row(MirroredTable table, Operation operation, byte[] row, int length) {
+            if (table.schema().hasRowId()) {
+                insertUnderNextId(transaction, table.schema(), row, 0, length);
+            } else {
+                sink.row(transaction, table.schema(), operation, row, 0, length);
+            }
         }
 
         public void truncate(MirroredTable table) {
             truncated.put(table.id(), table.schema());
             sink.truncate(transaction, table.schema());
-        }
-
-        public long savepoint() {
-            return sink.savepoint(transaction);
-        }
-
-        public boolean rollBack(long savepoint) {
-            return sink.rollBack(transaction, savepoint);
         }
 
         public void abort() {
@@ -249,19 +261,9 @@ public final class MirrorWriter {
         return index.covers(table);
     }
 
-    /** Whether each of its rows goes to capture's disk too, in commit order. */
-    public boolean notesRows(MirroredTable table) {
-        return index.covers(table) || omittedValues.tracks(table);
-    }
-
     /** See {@link RowIndex#load}. */
     public RowScan loadIndex(Snapshot mirror, MirroredTable table) {
         return index.load(mirror, table);
-    }
-
-    /** Rows that its copy has passed on may await the next commit. */
-    public void noteCopied(int tableId) {
-        unsettled.add(tableId);
     }
 
     public void define(MirroredTable table) {
@@ -277,16 +279,14 @@ public final class MirrorWriter {
     }
 
     public void setCopying(MirroredTable table, boolean copying) {
-        unsettled.add(table.id());
         touch(table.schema());
-        sink.setCopying(TRANSACTION, table.id(), copying);
+        sink.setCopying(changing(table.schema()), table.id(), copying);
     }
 
     /** Tells those who read an earlier feed under this table's name that its rows are void. */
     public void restartFeed(MirroredTable table) {
-        unsettled.add(table.id());
         touch(table.schema());
-        sink.truncate(TRANSACTION, table.schema());
+        sink.truncate(changing(table.schema()), table.schema());
     }
 
     public void drop(MirroredTable table) {

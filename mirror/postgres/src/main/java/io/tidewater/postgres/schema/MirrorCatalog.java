@@ -370,7 +370,6 @@ public final class MirrorCatalog {
             revision++;
             mirrorWriter.setCopying(table, false);
         } else {
-            mirrorWriter.noteCopied(table.id());
             redefine(table, table.lacking().isEmpty() ? table.refilled() : table.withFirstGroupCopied());
         }
     }

@@ -348,7 +348,7 @@ final class LaneReader implements AutoCloseable {
                         && SlotState.find(replication)
                                 .filter(slot -> !slot.active() && slot.confirmed() < place)
                                 .isPresent()) {
-                    LiveStream.skip(replication, "@mirror@", place, mayMoveRestartPoint(place));
+                    OwnSlot.skip(replication, place, mayMoveRestartPoint(place));
                 }
             }
         }

@@ -12,6 +12,11 @@ public final class Message {
     private byte[] bytes = {};
     private int at;
 
+    /** The place in the log by which the live stream heads a message. It is zero if more is sent for the same place. */
+    public static long placeOfStreamed(byte[] array) {
+        return Buffer.longAt(array, 1);
+    }
+
     public Message of(byte[] array, int offset) {
         bytes = array;
         at = offset;

@@ -2,6 +2,7 @@ package io.tidewater.postgres.slot;
 
 import com.google.common.collect.Iterators;
 import io.tidewater.pgsql.codec.Buffer;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,6 +116,10 @@ public final class MessageQueue {
         if (type == 'M' && message[offset + 1 + (inBlock == null ? 0 : Integer.BYTES)] == 0) {
             return; // Anyone may write a message outside a transaction. It must not count as part of the next.
         }
+        if (type == 'c' && Buffer.longAt(message, offset + 2 + Integer.BYTES) < lastCommit) {
+            add(abortInPlaceOf(message, offset), offset, stalled);
+            return;
+        }
         if (inBlock != null || type == 'S' || type == 'A' || type == 'c') {
             addStreamed(type, message, offset, stalled);
             return;
@@ -141,6 +146,14 @@ public final class MessageQueue {
             passed = received;
         }
         gather(message, offset, type == 'C', stalled);
+    }
+
+    /** Only its commit shows that a streamed transaction has come before. */
+    private static byte[] abortInPlaceOf(byte[] commit, int offset) {
+        return ByteBuffer.wrap(commit)
+                .put(offset, (byte) 'A')
+                .putInt(offset + 1 + Integer.BYTES, Buffer.intAt(commit, offset + 1))
+                .array();
     }
 
     private void addStreamed(byte type, byte[] message, int offset, Stalled stalled)
@@ -205,6 +218,21 @@ public final class MessageQueue {
             streamedLead = 0;
             gather(new byte[] {STREAMS_LOST}, 0, true, () -> {});
         }
+    }
+
+    /** Forgets all that follows the end of a commit that was handed on. No thread may be receiving. */
+    void rewind(long endOfCommit) {
+        runs.forEach(run -> room.release(run.weight()));
+        runs.clear();
+        gathered = new ArrayList<>();
+        gatheredBytes = 0;
+        lastCommit = endOfCommit;
+        passed = 0;
+        truncations.forgetOpen();
+        openStreams.clear();
+        inBlock = null;
+        streamedLead = 0;
+        failure = null;
     }
 
     /** The bytes of open transactions that ending this reading would waste, less those of others that came since. */

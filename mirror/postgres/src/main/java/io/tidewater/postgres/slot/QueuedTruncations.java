@@ -28,6 +28,10 @@ public final class QueuedTruncations {
         open.removeAll(transaction);
     }
 
+    void forgetOpen() {
+        open.clear();
+    }
+
     void commit(int transaction, long end) {
         if (open.containsKey(transaction)) {
             committed.put(end, open.removeAll(transaction));

@@ -7,11 +7,13 @@ import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Settings;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.MinorRelease;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,8 +66,9 @@ public final class SlotReader implements AutoCloseable {
     private final Environment environment;
     private final ClusterConfig config;
     private final SourceDatabase database;
-    private final SourceConnections links;
+    private volatile SourceConnections links;
     private boolean binary;
+    private boolean isSound;
     private final long catchUpBytes;
     private final MessageQueue queue;
     private final AtomicLong confirmed = new AtomicLong();
@@ -73,8 +76,8 @@ public final class SlotReader implements AutoCloseable {
     private final LongAdder failedCatchUps = new LongAdder();
     private final LongAdder handOvers = new LongAdder();
     private final LongAdder standbyStretches = new LongAdder();
-    private final Thread receiver =
-            Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
+    private volatile Thread receiver = newReceiver();
+    private boolean closed;
     private final long maxLanes;
     private long failuresInARow;
     private long noCatchUpBeforeNanos;
@@ -101,6 +104,34 @@ public final class SlotReader implements AutoCloseable {
 
     public void start() {
         receiver.start();
+    }
+
+    private Thread newReceiver() {
+        return Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
+    }
+
+    /**
+     * Drops what the queue holds, and brings the commits after one place again, whole up to another. Only for the thread
+     * that polls the queue, at the end of a run.
+     */
+    public void readAgain(long endOfCommit, long unstreamedThrough) {
+        stopReceiver();
+        try {
+            receiver.join();
+        } catch (InterruptedException _) {
+            throw new CancellationException();
+        }
+        queue.rewind(endOfCommit);
+        streamAfter = Math.max(streamAfter, unstreamedThrough);
+        restartReceiver();
+    }
+
+    private synchronized void restartReceiver() {
+        if (!closed) {
+            links = new SourceConnections(database);
+            receiver = newReceiver();
+            receiver.start();
+        }
     }
 
     /** Up to this place in the log, transactions come only whole. Any thread may call it. */
@@ -143,6 +174,7 @@ public final class SlotReader implements AutoCloseable {
         try (SourceConnection control = links.connect()) {
             Optional<ServerEncoding> encoding = ServerEncoding.of(control);
             binary &= encoding.isEmpty(); // Only a value's type would tell whether its binary form holds text.
+            isSound = MinorRelease.of(control).streamsAndSkipsSoundly();
             var intake = new Intake(config, database, queue, encoding);
             while (true) {
                 Optional<LiveStream> opened = isFarBehind(control) ? catchUp(control, intake) : Optional.empty();
@@ -168,7 +200,7 @@ public final class SlotReader implements AutoCloseable {
         // Once it has confirmed anything, such a stream would acknowledge the application's commits, or hold them up.
         boolean mute = passesForStandby(control);
         // Lanes finish the transaction that they are in before a stream for a later place is read.
-        boolean streaming = from > queue.lastCommit() ? from >= streamAfter : mayStream();
+        boolean streaming = from > queue.lastCommit() ? isSound && from >= streamAfter : mayStream();
         SourceConnection replication = links.connectForReplication(STREAM_OPTIONS);
         StallWatch watch = null;
         try {
@@ -253,13 +285,15 @@ public final class SlotReader implements AutoCloseable {
         if (SlotState.findUnused(control)
                 .filter(slot -> slot.confirmed() < place)
                 .isPresent()) {
-            SlotState.advance(control, "@mirror@", place);
+            try (SourceConnection decoding = links.connectForDecoding(Map.of())) {
+                OwnSlot.advance(decoding, place);
+            }
         }
     }
 
     /** A transaction that one reading left unfinished must come in the same form from the next. */
     private boolean mayStream() {
-        return queue.lastCommit() >= streamAfter && queue.openMessages() == 0;
+        return isSound && queue.lastCommit() >= streamAfter && queue.openMessages() == 0;
     }
 
     /**
@@ -307,6 +341,9 @@ public final class SlotReader implements AutoCloseable {
             handOvers.add(opened.isPresent() ? 1 : 0);
             return opened;
         } catch (DatabaseException | SQLException e) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
             failedCatchUps.increment();
             Duration pause = CATCH_UP_RETRY.pauseAfter(++failuresInARow);
             LOG.warn(
@@ -319,7 +356,12 @@ public final class SlotReader implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
+        stopReceiver();
+    }
+
+    private void stopReceiver() {
         receiver.interrupt();
         Optional.ofNullable(catchingUp).ifPresent(LaneReader::abort);
         links.close();

@@ -2,6 +2,7 @@ package io.tidewater.postgres.slot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterators;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +45,25 @@ class MessageQueueTest {
             // Until it is empty.
         }
         assertThat(passed.stream().filter(message -> !message.equals("R0"))).isEqualTo(log);
+    }
+
+    @Test
+    void aCommitThatIsStreamedAfterItHasComeWholeIsUndone() throws Exception {
+        var queue = new MessageQueue(10);
+        byte[] start = ByteBuffer.allocate(6).put((byte) 'S').putInt(7).array();
+        byte[] commit = ByteBuffer.allocate(30)
+                .put((byte) 'c')
+                .putInt(7)
+                .put((byte) 0)
+                .putLong(10)
+                .putLong(18)
+                .array();
+        for (byte[] message : List.of(encode("B10", 0), encode("C18", 0), start, new byte[] {'E'}, commit)) {
+            queue.add(message, 0, () -> {});
+        }
+        Message last = Iterators.getLast(queue.ahead(new Message()));
+
+        assertThat(List.of(last.readByte(), last.readInt(), last.readInt())).isEqualTo(List.of('A', 7, 7));
     }
 
     private static byte[] encode(String message, int offset) {

@@ -1,0 +1,65 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.testkit.Slow;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rollbacks to a savepoint after which PostgreSQL's stream lacks rows that the transaction kept. */
+@Slow
+class StreamedRollbacksTest extends OnEachVersion {
+    private static final String NOTES = "INSERT INTO staging.notes SELECT 'note' FROM generate_series(1, 3000)";
+
+    /** The sender puts it on its disk whole, and then reports no rollback of it. */
+    private static final String LONG_NOTE = "INSERT INTO staging.notes VALUES (repeat('x', 10000000))";
+
+    @BeforeEach
+    void start() {
+        rig.set("source.audit_interval", "1h");
+        rig.set("source.tables", "public.*");
+        rig.sql("""
+                CREATE SCHEMA staging; CREATE TABLE staging.arrival (id int PRIMARY KEY);
+                CREATE TABLE staging.notes (body text); ALTER TABLE staging.notes ALTER body SET STORAGE EXTERNAL;
+                CREATE TABLE split (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE plain (id int PRIMARY KEY)""");
+        rig.start();
+        rig.settled();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "arrival, ALTER TABLE staging.arrival SET SCHEMA public",
+        "split, ALTER TABLE split ATTACH PARTITION staging.arrival DEFAULT"
+    })
+    void rowsArriveInATableThatWasPublishedAmidUndoneWrites(String table, String arrival) throws SQLException {
+        try (var session = new OpenSession(rig);
+                var _ = new PausedSender(rig)) {
+            session.run("INSERT INTO plain VALUES (0); SAVEPOINT batch; INSERT INTO staging.notes VALUES ('')");
+            rig.sql(arrival);
+            session.run(NOTES, "ROLLBACK TO batch; INSERT INTO %s VALUES (1), (2); COMMIT".formatted(table));
+        }
+        assertThat(rig.contents().get(table)).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {NOTES, LONG_NOTE})
+    void rowsArriveFromBetweenTwoUndoneDrops(String bulk) throws SQLException {
+        rig.sql("INSERT INTO plain VALUES (0); DELETE FROM plain"); // A sender that has yet to meet the table only
+        // fails.
+        try (var session = new OpenSession(rig)) {
+            session.run(
+                    "SAVEPOINT first; DROP TABLE plain; ROLLBACK TO first; RELEASE first",
+                    "CREATE SCHEMA other; CREATE TABLE fresh (id int PRIMARY KEY)");
+            rig.settled();
+            try (var _ = new PausedSender(rig)) {
+                session.run("INSERT INTO plain VALUES (1), (2); SAVEPOINT second", bulk, "DROP TABLE plain");
+            }
+            rig.caughtUp();
+            session.run("ROLLBACK TO second; COMMIT");
+        }
+        assertThat(rig.contents().get("plain")).containsExactly("1", "2");
+    }
+}
