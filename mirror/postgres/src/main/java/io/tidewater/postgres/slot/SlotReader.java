@@ -336,8 +336,10 @@ public final class SlotReader implements AutoCloseable {
             catchingUp = backlog;
             long readThrough = backlog.read();
             failuresInARow = 0;
-            Optional<LiveStream> opened =
-                    handOver.take(readThrough, stream -> stream.form().streaming() == mayStream());
+            boolean hasSender =
+                    SlotState.find(control).filter(SlotState::active).isPresent();
+            Optional<LiveStream> opened = handOver.take(
+                    readThrough, stream -> hasSender && stream.form().streaming() == mayStream());
             handOvers.add(opened.isPresent() ? 1 : 0);
             return opened;
         } catch (DatabaseException | SQLException e) {
