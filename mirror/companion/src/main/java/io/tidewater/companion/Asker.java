@@ -1,5 +1,6 @@
 package io.tidewater.companion;
 
+import io.tidewater.companion.schema.Excerpt;
 import io.tidewater.companion.schema.SourceSchema;
 import io.tidewater.companion.server.Scans;
 import io.tidewater.dialect.ResultColumn;
@@ -18,6 +19,16 @@ public interface Asker {
 
     /** What functions such as {@code now()} give, by the names that template.sql has for them. */
     Map<String, String> facts();
+
+    /**
+     * What {@code current_setting} gives in a statement, by names in lower case. It lacks those whose values are not known.
+     *
+     * @param namesTemporaryView whether the statement may run more than the excerpt's texts
+     */
+    Map<String, String> settingsFor(Excerpt excerpt, boolean namesTemporaryView);
+
+    /** Whether the role that the session acts as may use what another owns. */
+    boolean hasPrivilegesOf(String role);
 
     /** The column as the protocol describes it. */
     Field field(ResultColumn column);

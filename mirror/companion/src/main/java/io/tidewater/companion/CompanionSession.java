@@ -23,6 +23,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.settings.PrintStyles;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Result;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,6 +81,11 @@ public final class CompanionSession implements AutoCloseable {
 
     public boolean isTemporary(String relation) {
         return lease.names().contains(relation);
+    }
+
+    /** Of its tables, views and indexes. */
+    public Set<String> temporaryNames() {
+        return lease.names();
     }
 
     public List<TemporaryRelation> temporaryRelations() {
@@ -158,7 +165,7 @@ public final class CompanionSession implements AutoCloseable {
                                 fields.orElse(List.of()),
                                 spool,
                                 rows[0],
-                                Setup.printsAsUsual(asker.client().settings())),
+                                PrintStyles.of(asker.client().settings())::printAsUsual),
                         done(reply.tag()));
             });
             spools.clear();
@@ -242,13 +249,18 @@ public final class CompanionSession implements AutoCloseable {
         if (useIn(text).otherTargets().anyMatch(excerpt::hasRelation)) {
             throw readOnly(text);
         }
-        String setup = Setup.statements(asker, excerpt);
+        String setup = Setup.statements(asker, excerpt, mayNameTemporaryView(text));
         var scans = new BoundedScans(asker, excerpt, companion.limits().scannedRows());
         excerpt.tokens().forEach(token -> scans.admit(token.text()));
         return lease.use(key, asker::check, workspace -> {
-            key.server().admit(key.user(), Setup.role(asker.client()), asker::check);
+            String role = Setup.role(asker.client());
+            key.server().admit(key.user(), role, asker::check);
+            for (String owner : Sets.difference(lease.owners(), Set.of(role))) {
+                key.server().letInherit(role, owner, asker.hasPrivilegesOf(owner), asker::check);
+            }
             workspace.follow(excerpt, asker::check);
             if (writes) {
+                lease.noteWrite(role, useIn(text).emptiesAtCommit());
                 lease.bound().addAll(Sets.filter(excerpt.declarations().keySet(), useIn(text)::mayBind));
             }
             Supplier<T> statement = () -> watched(
@@ -270,6 +282,12 @@ public final class CompanionSession implements AutoCloseable {
 
     private static PgException readOnly(SqlText write) {
         return PgException.readOnly(Ascii.toUpperCase(write.at(0).text()));
+    }
+
+    private boolean mayNameTemporaryView(SqlText text) {
+        return lease.relations().stream()
+                .anyMatch(relation -> relation.kind() == 'v'
+                        && text.words().anyMatch(index -> text.at(index).text().equals(relation.name())));
     }
 
     private Workspace.Key keyFor(Asker asker) {
@@ -338,10 +356,6 @@ public final class CompanionSession implements AutoCloseable {
         return sent.regionMatches(0, written, 0, error.position() - 1) ? error : error.at(-1);
     }
 
-    public void begin(boolean readOnly) {
-        lease.begin(readOnly);
-    }
-
     /** Returns what undoes the writes from now on. */
     public Runnable savepoint() {
         return lease.savepoint();
@@ -350,6 +364,11 @@ public final class CompanionSession implements AutoCloseable {
     /** Ends the transaction even if it throws. */
     public void endTransaction(boolean commit) {
         lease.endTransaction(commit);
+    }
+
+    /** Commits if a step succeeds, and throws only if that has not. Then the transaction is still to be rolled back. */
+    public void commitAfter(Runnable decision) {
+        lease.commitAfter(decision);
     }
 
     /** As part of the transaction. */

@@ -9,6 +9,7 @@ import io.tidewater.companion.server.ServerLost;
 import io.tidewater.companion.server.Workspace;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,7 @@ final class Lease {
 
     private final Companion companion;
     private final Set<ObjectName> bound = new LinkedHashSet<>();
+    private final Set<String> owners = new HashSet<>();
     private @Nullable Workspace workspace;
     private @Nullable Runnable endHold;
     private @Nullable Mark pending;
@@ -55,7 +57,7 @@ final class Lease {
     private boolean hasEarlierSteps;
 
     private boolean lost;
-    private boolean readOnly;
+    private boolean emptiesAtCommit;
     private long marks;
 
     Lease(Companion companion) {
@@ -118,7 +120,7 @@ final class Lease {
     /** @param defines false if it changes only rows */
     <T> T write(Link link, String setup, boolean defines, Supplier<T> statement) {
         endHold = endHold != null ? endHold : companion.hold();
-        String begin = writing ? "" : readOnly ? "BEGIN READ ONLY;" : "BEGIN;";
+        String begin = writing ? "" : "BEGIN;";
         namesAtBegin = writing ? namesAtBegin : names;
         writing = true;
         if (pending != null) {
@@ -156,8 +158,14 @@ final class Lease {
         }
     }
 
-    void begin(boolean onlyReads) {
-        readOnly = onlyReads;
+    /** The roles that may own a temporary table. */
+    Set<String> owners() {
+        return owners;
+    }
+
+    void noteWrite(String role, boolean mayEmptyAtCommit) {
+        owners.add(role);
+        emptiesAtCommit |= mayEmptyAtCommit;
     }
 
     /** Returns what undoes the writes from now on. */
@@ -184,13 +192,42 @@ final class Lease {
                 committed = true;
             }
         } finally {
-            writing = false;
-            boolean undone = !committed;
-            unlessLost(link -> runAndList(link, "", undone));
-            hasEarlierSteps = false;
-            if (names.isEmpty() && !lost) {
-                release();
+            afterTransaction(!committed);
+        }
+    }
+
+    /** Should the companion end after the decision, the session's next use of a temporary table tells it so. */
+    void commitAfter(Runnable decision) {
+        if (writing) {
+            unlessLost(link -> link.run("SET CONSTRAINTS ALL IMMEDIATE"));
+            unlessLost(link -> {
+                // PostgreSQL checks these only as it commits.
+                if (emptiesAtCommit
+                        && !link.run("SELECT %s.temporary_foreign_keys()".formatted(ObjectName.OWN_SCHEMA))
+                                .isEmpty()) {
+                    throw PgException.unsupported(
+                            "changing own views together with temporary tables that have foreign keys and ON COMMIT DELETE ROWS");
+                }
+            });
+            reportLoss();
+        }
+        decision.run();
+        if (writing) {
+            try {
+                unlessLost(link -> link.run("COMMIT"));
+            } catch (PgException _) {
+                abandon();
             }
+            afterTransaction(false);
+        }
+    }
+
+    private void afterTransaction(boolean undone) {
+        writing = false;
+        unlessLost(link -> runAndList(link, "", undone));
+        hasEarlierSteps = false;
+        if (names.isEmpty() && !lost) {
+            release();
         }
     }
 
@@ -249,6 +286,8 @@ final class Lease {
     private void forgetWorkspace() {
         workspace = null;
         bound.clear();
+        owners.clear();
+        emptiesAtCommit = false;
         if (endHold != null) {
             endHold.run();
             endHold = null;

@@ -5,29 +5,21 @@ import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Ascii;
-import com.google.common.collect.Maps;
 import io.tidewater.base.Json;
 import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.Excerpt;
-import io.tidewater.pgsql.codec.IntervalStyle;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
-import io.tidewater.pgsql.type.Field;
-import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.table.schema.Equipment;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Gives the companion's session the role and the settings of the mirror's, for one statement. */
@@ -36,10 +28,6 @@ final class Setup {
             EnumSet.of(Convention.MONEY_LOCALE, Convention.NUMBER_LOCALE, Convention.TIME_LOCALE);
     private static final Set<Convention> COPIED =
             EnumSet.complementOf(EnumSet.of(Convention.SEARCH_PATH, Convention.ISOLATION));
-
-    /** {@code SHOW} knows these, though they are no settings of the session. */
-    private static final List<String> COMPUTED =
-            List.of(SessionSettings.ROLE, "session_authorization", "transaction_isolation", "transaction_read_only");
 
     private static final Pattern NOW = Pattern.compile("(?i)\\s*now\\s*");
     private static final Pattern NOW_OR_DAY = Pattern.compile("(?is).*\\b(now|today|tomorrow|yesterday)\\b.*");
@@ -51,7 +39,7 @@ final class Setup {
         return role.equals(SessionSettings.NO_ROLE) ? client.user() : role;
     }
 
-    static String statements(Asker asker, Excerpt excerpt) {
+    static String statements(Asker asker, Excerpt excerpt, boolean namesTemporaryView) {
         checkClock(asker, excerpt);
         SessionSettings settings = asker.client().settings();
         Map<String, String> values = new LinkedHashMap<>();
@@ -69,14 +57,18 @@ final class Setup {
         }
 
         values.put("xmloption", settings.get("xmloption"));
-        Map<String, String> shown = shown(asker);
-        Maps.filterKeys(shown, name -> name.matches("pg_trgm\\.\\w+")).forEach((name, value) -> {
-            if (value.equals(Convention.UNKNOWN) && excerpt.tokens().anyMatch(Setup::mayUseThreshold)) {
+        Map<String, String> shown = asker.settingsFor(excerpt, namesTemporaryView);
+        settings.names().stream().filter(name -> name.matches("pg_trgm\\.\\w+")).forEach(name -> {
+            String value = shown.get(name);
+            if (value == null && excerpt.tokens().anyMatch(Setup::mayUseThreshold)) {
                 throw new Declined("the source's %s is unknown here. SET it".formatted(name));
-            } else if (!value.isEmpty() && !value.equals(Convention.UNKNOWN)) {
+            } else if (value != null && !value.isEmpty()) {
                 values.put(name, value);
             }
         });
+        if (asker.client().isReadOnly()) {
+            values.put("transaction_read_only", "on");
+        }
         values.put("mirror.settings", Json.text(shown));
         asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
         return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
@@ -119,35 +111,5 @@ final class Setup {
         }
         return !LOCALES.contains(convention)
                 || excerpt.mentions("money", "to_char", "to_number", "to_date", "to_timestamp");
-    }
-
-    private static Map<String, String> shown(Asker asker) {
-        SessionSettings settings = asker.client().settings();
-        Map<String, String> shown = new HashMap<>();
-        settings.all().forEach((name, value) -> shown.put(Ascii.toLowerCase(name), value));
-        settings.customNames().forEach(name -> shown.put(name, settings.get(name)));
-        COMPUTED.forEach(name -> shown.put(name, asker.client().show(name)));
-        shown.put("tidewater.position", asker.facts().getOrDefault("position", ""));
-        return shown;
-    }
-
-    /** Tells whether a column's binary form can be made from what the companion prints under these settings. */
-    static Predicate<Field> printsAsUsual(SessionSettings settings) {
-        Set<PgType> restyled = EnumSet.noneOf(PgType.class);
-        if (!Convention.DATE_STYLE.follows(settings.get(Convention.DATE_STYLE.setting()))) {
-            restyled.addAll(List.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ));
-        }
-        if (!Convention.FLOAT_DIGITS.follows(settings.get(Convention.FLOAT_DIGITS.setting()))) {
-            restyled.addAll(List.of(PgType.FLOAT4, PgType.FLOAT8));
-        }
-        if (settings.state().inputStyle().intervals() == IntervalStyle.SQL_STANDARD) {
-            restyled.add(PgType.INTERVAL);
-        }
-        return field -> field.printed() != null
-                ? restyled.isEmpty()
-                : !restyled.contains(
-                        field.type().base().isArray()
-                                ? field.type().base().element()
-                                : field.type().base());
     }
 }

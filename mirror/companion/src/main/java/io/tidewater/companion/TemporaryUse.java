@@ -7,13 +7,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * What a statement's words say of its use of temporary tables.
+ * What a statement's words say of a write that only PostgreSQL can parse. They choose its transaction and its error, never its table: the
+ * companion resolves the names, and can write nothing but temporary tables.
  *
  * @param names the session's temporary relations
  */
 public record TemporaryUse(SqlText text, Set<String> names) {
     /** Whether it has one's name where a table may stand. */
-    public boolean namesOne() {
+    private boolean namesOne() {
         return text.words().anyMatch(index -> isTemporary(index) && mayBeTable(index));
     }
 
@@ -29,6 +30,11 @@ public record TemporaryUse(SqlText text, Set<String> names) {
         return text.isKeyword(0, "create", "alter")
                 && (name.kind() == ObjectName.Space.FUNCTION
                         || IntStream.range(1, 7).anyMatch(index -> text.isKeyword(index, "view")));
+    }
+
+    /** Whether it may have {@code ON COMMIT DELETE ROWS}. */
+    boolean emptiesAtCommit() {
+        return text.words().anyMatch(index -> text.isKeyword(index, "commit") && text.isKeyword(index + 1, "delete"));
     }
 
     /** The names that it writes to, other than those of temporary tables. */

@@ -129,6 +129,15 @@ class PostgresDifferentialTest {
         assertSame("SELECT * FROM bound ORDER BY id");
     }
 
+    @Test
+    void aNameThatLeadsToPublicWorksUnderAnySearchPath() throws SQLException {
+        assertSame(
+                "BEGIN; SET search_path = ''; CREATE TABLE public.found (id int PRIMARY KEY); INSERT INTO public.found VALUES (1)");
+        assertSame("SET search_path = staging, pg_catalog, PUBLIC");
+        assertSame("SELECT * FROM found");
+        assertSame("ROLLBACK");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"(FORMAT csv, HEADER)", "(FORMAT csv, DELIMITER ';', NULL 'none')", "(FORMAT text)"})
     void copyReadsWhatPostgresWritesAndWritesTheSame(String options) throws SQLException, IOException {
@@ -176,6 +185,14 @@ class PostgresDifferentialTest {
             ALTER TABLE u DROP id | primary key
             BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM u | serializable
             VACUUM | VACUUM
+            BEGIN; SET search_path = staging; DROP TABLE IF EXISTS u | search_path
+            BEGIN; SET search_path = staging; TRUNCATE public.u, u | search_path
+            BEGIN; PREPARE d AS DELETE FROM u; SET search_path = "Public"; EXECUTE d | search_path
+            BEGIN; SET search_path = pg_temp, public; CREATE TABLE w (id int PRIMARY KEY) | search_path
+            CREATE TABLE w (id int PRIMARY KEY, at timestamptz DEFAULT date '2025-01-01') | time zone
+            ALTER TABLE u ADD day date DEFAULT timestamptz '2025-01-01 00:00+00'::date | time zone
+            UPDATE u SET v = '12'::"char"::text::int | "char"
+            UPDATE u SET v = '1'::name::int | name
             """)
     void whatOnlyPostgresHasIsRefusedByName(String sql, String name) throws SQLException {
         ours.run("CREATE TABLE IF NOT EXISTS u (id int PRIMARY KEY, v int, n numeric(4))");

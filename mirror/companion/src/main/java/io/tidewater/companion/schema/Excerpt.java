@@ -219,6 +219,14 @@ public final class Excerpt {
         return Arrays.stream(any).anyMatch(word -> words.contains(word) || types.usesBuiltIn(word));
     }
 
+    /** Whether a view or function of the source has this word. */
+    public boolean definitionsMention(String word) {
+        return texts.stream()
+                .skip(1)
+                .anyMatch(text ->
+                        text.words().anyMatch(index -> text.at(index).text().equals(word)));
+    }
+
     boolean hasWord(String word) {
         return words.contains(word);
     }

@@ -35,6 +35,7 @@ public final class Server implements AutoCloseable {
     /** Owns the source's objects, and has no other privilege. */
     static final String DECLARER = "tidewater declarer";
 
+    private static final String GATE = "tidewater gate ";
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final Duration POLL = Duration.ofMillis(20);
     private static final int FIRST_SCAN_PORT = 10_000;
@@ -50,8 +51,10 @@ public final class Server implements AutoCloseable {
     private final Lock lock = new ReentrantLock();
     private final Map<Blueprint, Template> templates = new ConcurrentHashMap<>();
     private final Set<List<String>> memberships = ConcurrentHashMap.newKeySet();
+    private final Set<List<String>> inheritances = ConcurrentHashMap.newKeySet();
     private final Set<Integer> scanPorts = ConcurrentHashMap.newKeySet();
     private final AtomicLong databases = new AtomicLong();
+    private final AtomicLong gates = new AtomicLong();
     private final ExecutorService cleaner = Executors.newSingleThreadExecutor(
             Thread.ofVirtual().name("companion-cleaner").factory());
     private volatile boolean hasAnswered;
@@ -168,23 +171,48 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    /** Lets a user take a role. Both are mere names here, without privileges. */
+    /** Lets a user take a role, through one between them that passes on nothing. Both are mere names here, without privileges. */
     public void admit(String user, String role, Runnable check) {
         List<String> both = List.of(user, role);
         if (memberships.contains(both)) {
             return;
         }
         for (String name : both) {
-            if (name.startsWith("pg_") || name.equals(DECLARER) || name.equals(ServerProcess.SUPERUSER)) {
+            if (name.startsWith("pg_")
+                    || name.startsWith(GATE)
+                    || name.equals(DECLARER)
+                    || name.equals(ServerProcess.SUPERUSER)) {
                 throw new Declined("it cannot act as the role " + name);
             }
         }
         var _ = alone(check, admin -> {
             both.forEach(name -> addRole(name, admin));
             if (!role.equals(user)) {
-                admin.run("GRANT %s TO %s".formatted(identifier(role), identifier(user)));
+                admin.run("CREATE ROLE %s NOINHERIT IN ROLE %s ROLE %s"
+                        .formatted(identifier(GATE + gates.incrementAndGet()), identifier(role), identifier(user)));
             }
             return memberships.add(both);
+        });
+    }
+
+    /** Says whether one {@linkplain #admit admitted} role may use the temporary tables of another. */
+    public void letInherit(String member, String role, boolean inherits, Runnable check) {
+        List<String> both = List.of(member, role);
+        if (inheritances.contains(both) == inherits) {
+            return;
+        }
+        var _ = alone(check, admin -> {
+            if (!inherits) {
+                admin.run("REVOKE %s FROM %s".formatted(identifier(role), identifier(member)));
+                return inheritances.remove(both);
+            }
+            // A superuser has the privileges of its own members, which no grant can say. It gets 42501 for their
+            // tables.
+            if (admin.column("SELECT pg_has_role(%s, %s, 'MEMBER')".formatted(literal(role), literal(member)))
+                    .contains("f")) {
+                admin.run("GRANT %s TO %s".formatted(identifier(role), identifier(member)));
+            }
+            return inheritances.add(both);
         });
     }
 

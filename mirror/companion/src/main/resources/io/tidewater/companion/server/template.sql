@@ -69,6 +69,9 @@ SET
   pg_temp AS $$
 DECLARE value text := pg_own_setting('mirror.settings')::jsonb ->> lower(name COLLATE "C");
 BEGIN
+  IF value IS NULL AND name !~* '^(?!pg_trgm).*[.]' AND pg_own_setting(name, true) IS NOT NULL THEN
+    RAISE feature_not_supported USING MESSAGE = format('the value that the setting %s has at the source is unknown here', name);
+  END IF;
   IF value IS NULL AND NOT missing_ok THEN RAISE undefined_object USING MESSAGE = format('unrecognized configuration parameter "%s"', name); END IF;
   RETURN value;
 END $$;
@@ -172,6 +175,13 @@ SET
   pg_temp AS $$
   SELECT conrelid, oid, conindid, conname, number FROM pg_constraint, unnest(conkey) WITH ORDINALITY columns(number, place)
   WHERE connamespace = pg_my_temp_schema() AND contype = 'p' ORDER BY place
+$$;
+
+CREATE FUNCTION temporary_foreign_keys () RETURNS SETOF name LANGUAGE sql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+  SELECT conname FROM pg_constraint WHERE connamespace = pg_my_temp_schema() AND contype = 'f'
 $$;
 
 CREATE FUNCTION copied_columns (name name) RETURNS SETOF name LANGUAGE sql SECURITY DEFINER

@@ -290,9 +290,22 @@ final class CallAnalyzer {
         } else if (!texts.stream().allMatch(Expr::isKnownEarly)) {
             throw PgException.unsupported("calling " + name + " with values from rows");
         }
-        var call = new Expr.Hosted(name, name.equals("set_config") ? withoutNulls(texts) : texts);
+        var call = new Expr.Hosted(
+                name,
+                switch (name) {
+                    case "set_config" -> withoutNulls(texts);
+                    case "current_setting" -> withAsker(texts);
+                    default -> texts;
+                });
         expressions.analysis.effects.note(call);
         return call;
+    }
+
+    /** A view, a function or a policy means the source's value, which a third argument says. */
+    private List<Expr> withAsker(List<Expr> texts) {
+        return expressions.analysis.views.isInside() || expressions.analysis.bodies.isInside()
+                ? List.of(texts.getFirst(), texts.size() > 1 ? texts.get(1) : Expr.text("f"), Expr.text("t"))
+                : texts;
     }
 
     /** A null value resets the setting, which a fourth argument says. */

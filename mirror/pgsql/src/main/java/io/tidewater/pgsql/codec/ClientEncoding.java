@@ -37,7 +37,7 @@ public record ClientEncoding(String name, Charset charset) {
         } else if (name.matches("WIN125[0-8]|LATIN[1-59]")) {
             return new ClientEncoding(name, Charset.forName(name.replace("WIN", "windows-")));
         }
-        throw PgException.unsupported("client_encoding \"" + given + "\"").withHint("Use UTF8.");
+        throw PgException.unsupported("the encoding \"" + given + "\"").withHint("Use UTF8.");
     }
 
     public boolean isUtf8() {

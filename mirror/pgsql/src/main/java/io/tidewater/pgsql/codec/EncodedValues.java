@@ -10,6 +10,8 @@ import io.tidewater.pgsql.type.Values;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,20 +96,48 @@ public final class EncodedValues implements Values {
         bytes = converted.array();
     }
 
+    /** @param bytes null for NULL */
+    public record Cell(PgType type, boolean binary, byte @Nullable [] bytes) {}
+
+    public static EncodedValues of(List<Cell> cells, ZoneId sessionZone) {
+        var all = new Buffer(0);
+        var values = new EncodedValues();
+        values.reset(all.array(), cells.size(), sessionZone);
+        for (int i = 0; i < cells.size(); i++) {
+            Cell cell = cells.get(i);
+            values.set(i, cell.type, cell.binary, all.size(), cell.bytes == null ? -1 : cell.bytes.length);
+            if (cell.bytes != null) {
+                all.put(cell.bytes);
+            }
+        }
+        values.bytes = all.array();
+        return values;
+    }
+
     /** Values that come as text, with null for NULL. */
     public static EncodedValues ofTexts(List<PgType> types, List<@Nullable String> texts, ZoneId sessionZone) {
-        var all = new Buffer(0);
-        int[] starts = new int[types.size() + 1];
+        List<Cell> cells = new ArrayList<>();
         for (int i = 0; i < types.size(); i++) {
-            all.putText(Objects.requireNonNullElse(texts.get(i), ""));
-            starts[i + 1] = all.size();
+            String text = texts.get(i);
+            cells.add(new Cell(types.get(i), false, text == null ? null : text.getBytes(StandardCharsets.UTF_8)));
         }
-        var values = new EncodedValues();
-        values.reset(all.array(), types.size(), sessionZone);
-        for (int i = 0; i < types.size(); i++) {
-            values.set(i, types.get(i), false, starts[i], texts.get(i) == null ? -1 : starts[i + 1] - starts[i]);
-        }
-        return values;
+        return of(cells, sessionZone);
+    }
+
+    @Override
+    public Values copy() {
+        EncodedValues copy = of(
+                IntStream.range(0, size)
+                        .mapToObj(i -> new Cell(
+                                type(i),
+                                binary[i],
+                                isNull(i) ? null : Arrays.copyOfRange(bytes, offsets[i], offsets[i] + lengths[i])))
+                        .toList(),
+                zone);
+        copy.style = style;
+        copy.rules = rules;
+        copy.printed = printed;
+        return copy;
     }
 
     @Override

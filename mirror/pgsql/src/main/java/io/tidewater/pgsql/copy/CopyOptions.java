@@ -2,8 +2,10 @@ package io.tidewater.pgsql.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
 import io.tidewater.pgsql.type.Field;
@@ -12,11 +14,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The options of a COPY statement. The lists name columns, and {@code "*"} stands for all. */
+/**
+ * The options of a COPY statement. The lists name columns, and {@code "*"} stands for all.
+ *
+ * @param encoding empty for the client's
+ */
 public record CopyOptions(
         Format format,
+        Optional<ClientEncoding> encoding,
         byte delimiter,
         String nullText,
         Header header,
@@ -25,7 +33,12 @@ public record CopyOptions(
         List<String> forceQuote,
         List<String> forceNotNull,
         List<String> forceNull) {
-    public static final CopyOptions TEXT = parse(TokenCursor.of(""));
+    public static final CopyOptions TEXT = parse(TokenCursor.of(""), Direction.OUT);
+
+    public enum Direction {
+        IN,
+        OUT
+    }
 
     public enum Format {
         TEXT,
@@ -44,7 +57,7 @@ public record CopyOptions(
     }
 
     /** Parses what follows STDIN or STDOUT, in the parenthesized syntax or the older one. */
-    public static CopyOptions parse(TokenCursor tokens) {
+    public static CopyOptions parse(TokenCursor tokens, Direction direction) {
         Map<String, List<String>> given = new HashMap<>();
         tokens.acceptKeyword("with");
         boolean parenthesized = tokens.acceptSymbol("(");
@@ -58,7 +71,23 @@ public record CopyOptions(
         while (!parenthesized && tokens.peek().kind() == Token.Kind.WORD && !tokens.peekKeyword("where")) {
             parseOlderOption(tokens, given);
         }
-        return of(given);
+        CopyOptions options = of(given);
+        options.unheeded(direction).ifPresent(option -> {
+            throw PgException.unsupported("%s in COPY %s".formatted(option, direction == Direction.IN ? "FROM" : "TO"));
+        });
+        return options;
+    }
+
+    private Optional<String> unheeded(Direction direction) {
+        boolean in = direction == Direction.IN;
+        if (in && !forceQuote.isEmpty()) {
+            return Optional.of("FORCE_QUOTE");
+        } else if (in) {
+            return encoding.filter(it -> !it.isUtf8()).map(it -> "the encoding " + it.name());
+        } else if (!forceNull.isEmpty() || !forceNotNull.isEmpty()) {
+            return Optional.of("FORCE_NULL or FORCE_NOT_NULL");
+        }
+        return header == Header.MATCH ? Optional.of("HEADER MATCH") : Optional.empty();
     }
 
     private static void parseOlderOption(TokenCursor tokens, Map<String, List<String>> given) {
@@ -108,10 +137,8 @@ public record CopyOptions(
         if (format.equals("binary") && Stream.of("delimiter", "null", "header").anyMatch(given::containsKey)) {
             throw new PgException(SqlState.SYNTAX_ERROR, "cannot specify DELIMITER, NULL or HEADER in BINARY mode");
         }
-        String encoding = take(given, "encoding", "UTF8");
-        if (!encoding.matches("(?i)utf-?8|unicode")) {
-            throw PgException.unsupported("COPY encoding \"" + encoding + "\"");
-        }
+        Optional<ClientEncoding> encoding =
+                Optional.ofNullable(given.remove("encoding")).map(name -> encoding(name.getFirst()));
         given.remove("freeze"); // A hint about vacuuming.
         boolean csv = format.equals("csv");
         for (String name : List.of("quote", "escape", "force_quote", "force_not_null", "force_null")) {
@@ -122,6 +149,7 @@ public record CopyOptions(
         byte quote = oneByte(given, "quote", '"');
         var options = new CopyOptions(
                 Format.valueOf(format.toUpperCase(Locale.ROOT)),
+                encoding,
                 oneByte(given, "delimiter", csv ? ',' : '\t'),
                 take(given, "null", csv ? "" : "\\N"),
                 header(take(given, "header", "false")),
@@ -158,6 +186,14 @@ public record CopyOptions(
             case "match" -> Header.MATCH;
             default -> throw new PgException(SqlState.SYNTAX_ERROR, "header requires a Boolean value or \"match\"");
         };
+    }
+
+    /** {@code SQL_ASCII} asks for the source's own bytes, which need not be UTF-8. */
+    private static ClientEncoding encoding(String name) {
+        if (Ascii.toLowerCase(name).contains("ascii")) {
+            throw PgException.unsupported("COPY encoding \"" + name + "\"");
+        }
+        return ClientEncoding.named(name);
     }
 
     private static String take(Map<String, List<String>> given, String name, String fallback) {

@@ -35,6 +35,19 @@ record CustomValues(
                 with(Map.of(), key, given.get(key)), with(Map.of(), key, lasting.get(key)), givenRole, lastingRole);
     }
 
+    /** Of all values but one, before or after a commit, whichever has more. */
+    long charactersBeside(String key) {
+        return Math.max(charactersBeside(key, given), charactersBeside(key, lasting));
+    }
+
+    private static long charactersBeside(String key, Map<String, String> values) {
+        long characters = -values.getOrDefault(key, "").length();
+        for (String value : values.values()) {
+            characters += value.length();
+        }
+        return characters;
+    }
+
     CustomValues committed() {
         return new CustomValues(lasting, lasting, lastingRole, lastingRole);
     }

@@ -17,6 +17,11 @@ public sealed interface SessionCommand {
         return (this instanceof End end && end.commit()) || this instanceof Prepare || this instanceof Deallocate;
     }
 
+    /** Whether it runs in a block that has failed. */
+    default boolean endsFailure() {
+        return this instanceof End || this instanceof RollbackTo;
+    }
+
     /** The characteristics that a statement names; null leaves one as it is. */
     record ModeChange(
             TransactionMode.@Nullable Isolation isolation,
@@ -55,6 +60,9 @@ public sealed interface SessionCommand {
 
     /** SET or RESET; a null value stands for the default. */
     record Assign(String tag, String name, @Nullable String value, boolean local) implements SessionCommand {}
+
+    /** {@code SET … FROM CURRENT}. */
+    record KeepCurrent(String name, boolean local) implements SessionCommand {}
 
     record ResetAll() implements SessionCommand {}
 

@@ -3,7 +3,9 @@ package io.tidewater.pgsql.settings;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Quoting;
@@ -17,11 +19,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The grammar of {@link SessionCommand}. */
 final class SessionCommandParser {
@@ -44,6 +47,12 @@ final class SessionCommandParser {
                     .put("deallocate", SessionCommandParser::deallocate)
                     .put("unlisten", SessionCommandParser::unlisten)
                     .buildOrThrow();
+
+    /** The reserved words that SET takes as a value. */
+    private static final Set<String> RESERVED_VALUES = Set.of(
+            ("on true false authorization binary collation concurrently cross current_schema freeze full ilike inner is"
+                            + " isnull join left like natural notnull outer overlaps right similar tablesample verbose")
+                    .split(" "));
 
     /** Drivers send these around every query. */
     private static final Map<String, SessionCommand> USUAL =
@@ -171,16 +180,23 @@ final class SessionCommandParser {
             name = "search_path";
         } else {
             name = name();
-            if (!tokens.acceptSymbol("=")) {
+            if (tokens.acceptKeywords("from", "current")) {
+                return new SessionCommand.KeepCurrent(name, local);
+            } else if (!tokens.acceptSymbol("=")) {
                 tokens.expectKeyword("to");
             }
         }
-        boolean listsNames = Ascii.equalsIgnoreCase(name, "search_path");
-        String value = tokens.acceptKeyword("default")
-                ? null
-                : String.join(
-                        ", ", tokens.commaSeparated(() -> listsNames ? Quoting.identifierIfNeeded(value()) : value()));
-        return assignment(name, value, local);
+        return new SessionCommand.Assign("SET", name, tokens.acceptKeyword("default") ? null : values(name), local);
+    }
+
+    private String values(String name) {
+        List<String> values = tokens.commaSeparated(this::value);
+        if (Ascii.equalsIgnoreCase(name, "search_path")) {
+            return values.stream().map(Quoting::identifierIfNeeded).collect(Collectors.joining(", "));
+        } else if (values.size() > 1 && !Ascii.equalsIgnoreCase(name, "DateStyle")) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "SET " + name + " takes only one argument");
+        }
+        return String.join(", ", values);
     }
 
     private String hoursOfInterval() {
@@ -202,30 +218,31 @@ final class SessionCommandParser {
     }
 
     private static boolean namesRole(Token token) {
-        return (token.isIdentifier() || token.kind() == Token.Kind.STRING)
-                && !token.isKeyword("to")
-                && !token.isKeyword("default");
+        return (token.isIdentifier() || token.kind() == Token.Kind.STRING) && !isNoValue(token);
     }
 
-    private static SessionCommand assignment(String name, @Nullable String value, boolean local) {
-        if (value != null && name.equals("transaction_read_only")) {
-            return new SessionCommand.SetTransaction(new ModeChange(null, value.matches("(?i)on|t|true|yes|1")));
-        }
-        if (value != null && name.equals("transaction_isolation")) {
-            return new SessionCommand.SetTransaction(
-                    new ModeChange(new SessionCommandParser("as " + value).isolation(), null));
-        }
-        return new SessionCommand.Assign("SET", name, value, local);
+    private static boolean isNoValue(Token word) {
+        return word.kind() == Token.Kind.WORD
+                && Quoting.isReserved(word.text())
+                && !RESERVED_VALUES.contains(word.text());
     }
 
+    /** As in PostgreSQL, an integer of 32 bits stands for its value, and any other number for its spelling. */
     private String value() {
-        String sign = tokens.acceptSymbol("-") ? "-" : "";
-        tokens.acceptSymbol("+");
-        return switch (tokens.peek().kind()) {
-            case WORD, QUOTED_IDENTIFIER, STRING, INTEGER, DECIMAL ->
-                sign + tokens.next().text();
-            case BIT_STRING, PARAMETER, SYMBOL, END -> throw tokens.syntaxError();
+        boolean negative = tokens.acceptSymbol("-");
+        boolean signed = negative || tokens.acceptSymbol("+");
+        Token token = tokens.peek();
+        boolean valid = switch (token.kind()) {
+            case INTEGER, DECIMAL -> true;
+            case STRING, QUOTED_IDENTIFIER, WORD -> !signed && !isNoValue(token);
+            case BIT_STRING, PARAMETER, SYMBOL, END -> false;
         };
+        if (!valid) {
+            throw tokens.syntaxError();
+        }
+        tokens.next();
+        Integer number = token.kind() == Token.Kind.INTEGER ? Ints.tryParse(token.text()) : null;
+        return number != null ? Integer.toString(negative ? -number : number) : (negative ? "-" : "") + token.text();
     }
 
     private String name() {

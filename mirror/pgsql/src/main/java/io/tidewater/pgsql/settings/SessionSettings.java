@@ -19,18 +19,26 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's settings. As in PostgreSQL, names ignore case and a rollback undoes SET. Not thread-safe. */
+/**
+ * One connection's settings, from which SHOW, {@code current_setting} and all else take them. As in PostgreSQL, names ignore case and a
+ * rollback undoes SET. Not thread-safe.
+ */
 public final class SessionSettings {
     /** The setting behind {@code SET ROLE}. */
     public static final String ROLE = "role";
@@ -41,6 +49,14 @@ public final class SessionSettings {
             "[\\p{Alpha}_\\P{ASCII}][\\w$\\P{ASCII}]*+(?:\\.[\\p{Alpha}_\\P{ASCII}][\\w$\\P{ASCII}]*+)++");
     private static final int MAX_SETTINGS = 1000;
     private static final int MAX_VALUE_LENGTH = 10_000;
+
+    /** For all that SET gives to the application's own settings, which may list tenants. */
+    private static final int MAX_CUSTOM_CHARACTERS = 10_000_000;
+
+    private static final int BYTES_OF_AN_ENTRY = 64;
+
+    /** A setting whose value lives elsewhere. */
+    private record Derived(Supplier<String> value, Consumer<String> change) {}
     /**
      * What is reported for a default that is still to come. Setting it resets, because that is how a pool undoes one client's
      * SET for the next. Drivers want a zone, and a DateStyle that begins with ISO.
@@ -50,7 +66,11 @@ public final class SessionSettings {
 
     private final Map<String, SettingDefinition> definitions = new TreeMap<>();
     private final Map<String, String> reported = new HashMap<>();
+    private final Map<String, Derived> derived = new HashMap<>();
     private final Map<String, String> startup;
+
+    /** The settings whose inherited default is not revealed, or means nothing here. */
+    private final Set<String> unknownDefaults = new HashSet<>();
 
     /** What RESET returns to. */
     private ImmutableMap<String, String> defaults;
@@ -79,6 +99,32 @@ public final class SessionSettings {
         private Saved(State state, CustomValues custom) {
             this.state = state;
             this.custom = custom;
+        }
+
+        /** Whether nothing has been set between the two. */
+        @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
+        public boolean isSameAs(Saved other) {
+            return state == other.state && custom == other.custom;
+        }
+
+        /** About the most that it keeps alive. */
+        public long bytes() {
+            return Stream.of(state.values, custom.given(), custom.lasting())
+                    .flatMap(values -> values.values().stream())
+                    .mapToLong(value -> (long) value.length() * Character.BYTES + BYTES_OF_AN_ENTRY)
+                    .sum();
+        }
+
+        /** Whether a setting, by its name in lower case, has another value there. */
+        public boolean differsFrom(Saved other, Predicate<String> among) {
+            return !isSameAs(other)
+                    && Stream.of(state.values, custom.given(), other.state.values, other.custom.given())
+                            .flatMap(values -> values.keySet().stream())
+                            .anyMatch(key -> among.test(key) && !Objects.equals(value(key), other.value(key)));
+        }
+
+        private @Nullable String value(String key) {
+            return custom.given().getOrDefault(key, state.values.get(key));
         }
     }
 
@@ -142,7 +188,7 @@ public final class SessionSettings {
 
     /**
      * Takes another server's time zones, and its defaults for all that neither the start-up packet nor SET has given. A value that is not
-     * valid here becomes {@link Convention#UNKNOWN}.
+     * valid here is not {@linkplain #known known}, and a setting that does not exist here is passed over.
      *
      * @param ofRole those of the role or the database, which beat the server's
      */
@@ -176,18 +222,32 @@ public final class SessionSettings {
     private ImmutableMap<String, String> layered(Map<String, String> ofServer, Map<String, String> ofRole) {
         Map<String, String> values = new HashMap<>();
         definitions.forEach((key, definition) -> values.put(key, definition.defaultValue()));
-        ofServer.forEach((name, value) -> values.put(key(name), inherited(name, value, DateStyle.USUAL)));
+        unknownDefaults.clear();
+        ofServer.forEach((name, value) -> {
+            if (value.equals(Convention.UNKNOWN)) {
+                values.put(key(name), value);
+                unknownDefaults.add(key(name));
+            } else {
+                lay(key(name), value, DateStyle.USUAL, values);
+            }
+        });
         DateStyle servers = dateStyle(values);
-        ofRole.forEach((name, value) -> values.put(key(name), inherited(name, value, servers)));
-        startup.forEach((name, value) -> values.put(key(name), inherited(name, value, servers)));
+        ofRole.forEach((name, value) -> lay(key(name), value, servers, values));
+        startup.forEach((name, value) -> lay(key(name), value, servers, values));
         return ImmutableMap.copyOf(values);
     }
 
-    private String inherited(String name, String value, DateStyle earlier) {
-        try {
-            return checked(name, value, earlier);
-        } catch (PgException _) {
-            return Convention.UNKNOWN;
+    private void lay(String key, String value, DateStyle earlier, Map<String, String> values) {
+        unknownDefaults.remove(key);
+        if (isKeptApart(key)) {
+            values.put(key, value);
+        } else if (definitions.containsKey(key)) {
+            try {
+                values.put(key, checked(key, value, earlier));
+            } catch (PgException _) {
+                unknownDefaults.add(key);
+                Convention.of(key).ifPresent(_ -> values.put(key, Convention.UNKNOWN));
+            }
         }
     }
 
@@ -196,14 +256,64 @@ public final class SessionSettings {
         return value.equals(Convention.UNKNOWN) ? DateStyle.USUAL : DateStyle.USUAL.with(value);
     }
 
-    /** @throws PgException 42704 for an unknown name */
+    /** Adds a setting that cannot be changed, or takes the place of a constant one. */
+    public void derive(String name, Supplier<String> value) {
+        derive(name, value, _ -> {
+            throw SettingDefinition.unchangeable(name);
+        });
+    }
+
+    /** @param change may throw as a {@linkplain SettingDefinition#check check} does */
+    public void derive(String name, Supplier<String> value, Consumer<String> change) {
+        derived.put(key(name), new Derived(value, change));
+    }
+
+    /** If so, {@link #restore} does not undo its change. */
+    public boolean isDerived(String name) {
+        return derived.containsKey(key(name));
+    }
+
+    /**
+     * The value for a query to compute with, which is never a stand-in.
+     *
+     * @throws PgException 42704 if PostgreSQL has no such setting either, and 0A000 if its value there is not known
+     */
+    public String known(String name) {
+        String key = key(name);
+        String value = find(name)
+                .orElseThrow(() -> StandardSettings.isOfPostgres(key)
+                        ? PgException.unsupported("reading the setting " + key)
+                        : unknown(name));
+        if (value.equals(Convention.UNKNOWN) && Convention.of(key).isPresent()) {
+            throw Convention.of(key).orElseThrow().refusal(value);
+        } else if (unknownDefaults.contains(key)
+                && !state.given.containsKey(key)
+                && !custom.given().containsKey(key)) {
+            throw PgException.unsupported("reading the source's %s, which is unknown here,".formatted(key))
+                    .withHint("SET it.");
+        }
+        return value;
+    }
+
+    /** As {@code current_setting} answers. */
+    public @Nullable String known(String name, boolean missingOk) {
+        return missingOk && find(name).isEmpty() && !StandardSettings.isOfPostgres(key(name)) ? null : known(name);
+    }
+
+    /**
+     * The value as SHOW has it, which for a {@link Convention} may be {@link Convention#UNKNOWN}.
+     *
+     * @throws PgException 42704 for an unknown name
+     */
     public String get(String name) {
         return find(name).orElseThrow(() -> unknown(name));
     }
 
     public Optional<String> find(String name) {
         String key = key(name);
-        String value = custom.given().get(key);
+        Derived elsewhere = derived.get(key);
+        String value =
+                elsewhere != null ? elsewhere.value.get() : custom.given().get(key);
         value = value != null ? value : state.values.get(key);
         if (value != null) {
             return Optional.of(value);
@@ -222,13 +332,11 @@ public final class SessionSettings {
         return Map.copyOf(custom.given());
     }
 
-    /** The application's own settings that it has, be they inherited, set or reset. */
-    public List<String> customNames() {
-        return Stream.of(state.values.keySet(), custom.given().keySet(), customKeys)
+    /** In lower case, those of all that it can {@linkplain #find find}. */
+    public Set<String> names() {
+        return Stream.of(state.values.keySet(), derived.keySet(), customKeys, Set.of(ROLE))
                 .flatMap(Set::stream)
-                .filter(SessionSettings::isCustom)
-                .distinct()
-                .toList();
+                .collect(Collectors.toSet());
     }
 
     /** What the name that SET has given to the role stood for then. */
@@ -270,7 +378,7 @@ public final class SessionSettings {
     /** Every setting by its proper name, in order. */
     public Map<String, String> all() {
         Map<String, String> all = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        state.values.forEach((key, value) -> all.put(properName(key), value));
+        state.values.keySet().forEach(key -> all.put(properName(key), get(key)));
         // As in PostgreSQL.
         all.keySet().removeIf(this::isKeptApart);
         return all;
@@ -284,7 +392,10 @@ public final class SessionSettings {
     /** Sets a value, or with null resets it. A local value lasts until the transaction ends. */
     public void set(String name, @Nullable String value, boolean local) {
         if (customKeys.contains(name) || isKeptApart(key(name))) {
-            setCustom(name, value == null ? null : bounded(name, value), local);
+            setCustom(name, value, local);
+            return;
+        } else if (isDerived(name)) {
+            setDerived(key(name), value);
             return;
         }
         Map<String, String> given = new HashMap<>(state.given);
@@ -304,8 +415,24 @@ public final class SessionSettings {
         return key.equals(ROLE) || (isCustom(key) && !definitions.containsKey(key));
     }
 
+    private void setDerived(String key, @Nullable String value) {
+        if (value == null) {
+            throw PgException.unsupported("resetting " + key);
+        }
+        try {
+            requireNonNull(derived.get(key)).change.accept(value);
+        } catch (IllegalArgumentException e) {
+            throw invalid(key, value, e);
+        }
+    }
+
     private void setCustom(String name, @Nullable String value, boolean local) {
         String key = key(name);
+        if (value != null && custom.charactersBeside(key) + value.length() > MAX_CUSTOM_CHARACTERS) {
+            throw new PgException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a session's own settings may have " + MAX_CUSTOM_CHARACTERS + " characters in all");
+        }
         if (key.equals(ROLE)) {
             Optional<RoleIdentity> taken = Optional.ofNullable(value)
                     .filter(role -> !role.equals(NO_ROLE))
@@ -402,14 +529,14 @@ public final class SessionSettings {
     }
 
     private String checked(String name, String given, DateStyle earlier) {
-        String value = bounded(name, given);
         SettingDefinition definition = definitions.get(key(name));
         if (definition == null) {
             if (isKeptApart(key(name))) {
-                return value;
+                return given;
             }
             throw unknown(name);
         }
+        String value = bounded(name, given);
         try {
             return definition
                     .check()
@@ -420,11 +547,16 @@ public final class SessionSettings {
                                 default -> value;
                             });
         } catch (IllegalArgumentException e) {
-            var error = new PgException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "invalid value for parameter \"" + definition.name() + "\": \"" + value + "\"");
-            throw e instanceof NumberFormatException || e.getMessage() == null ? error : error.withHint(e.getMessage());
+            throw invalid(definition.name(), value, e);
         }
+    }
+
+    private static PgException invalid(String name, String value, IllegalArgumentException reason) {
+        var error = new PgException(
+                SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"" + name + "\": \"" + value + "\"");
+        return reason instanceof NumberFormatException || reason.getMessage() == null
+                ? error
+                : error.withHint(reason.getMessage());
     }
 
     private static PgException unknown(String name) {

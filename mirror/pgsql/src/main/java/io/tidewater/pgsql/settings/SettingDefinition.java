@@ -55,8 +55,12 @@ public record SettingDefinition(String name, String defaultValue, boolean report
 
     public static SettingDefinition constant(String name, String value) {
         return new SettingDefinition(name, value, false, _ -> {
-            throw new PgException(SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + name + "\" cannot be changed");
+            throw unchangeable(name);
         });
+    }
+
+    static PgException unchangeable(String name) {
+        return new PgException(SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + name + "\" cannot be changed");
     }
 
     public SettingDefinition asReported() {

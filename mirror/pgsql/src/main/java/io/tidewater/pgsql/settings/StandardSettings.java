@@ -3,8 +3,13 @@ package io.tidewater.pgsql.settings;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import com.google.common.io.Resources;
 import io.tidewater.pgsql.PgException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -79,7 +84,7 @@ final class StandardSettings {
             SettingDefinition.integer("join_collapse_limit", 8, 1, Integer.MAX_VALUE),
             SettingDefinition.integer("from_collapse_limit", 8, 1, Integer.MAX_VALUE),
             SettingDefinition.oneOf("plan_cache_mode", "auto", "force_generic_plan", "force_custom_plan"),
-            SettingDefinition.text("xmloption", "content"),
+            SettingDefinition.oneOf("xmloption", "content", "document"),
             SettingDefinition.text("default_tablespace", ""),
             SettingDefinition.text("default_table_access_method", "heap"));
 
@@ -90,7 +95,23 @@ final class StandardSettings {
                             .map(name -> SettingDefinition.bool("enable_" + name, true)))
             .collect(ImmutableList.toImmutableList());
 
+    /** In lower case, the names that any supported version has. */
+    private static final Set<String> OF_POSTGRES = readNames();
+
     private StandardSettings() {}
+
+    static boolean isOfPostgres(String key) {
+        return OF_POSTGRES.contains(key);
+    }
+
+    private static Set<String> readNames() {
+        try {
+            return Set.copyOf(Resources.readLines(
+                    Resources.getResource(StandardSettings.class, "postgres_settings.txt"), StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     private static SettingDefinition only(String name, String value, String spellings) {
         Pattern accepted = Pattern.compile(spellings, Pattern.CASE_INSENSITIVE);

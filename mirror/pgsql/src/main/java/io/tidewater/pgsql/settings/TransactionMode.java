@@ -1,5 +1,7 @@
 package io.tidewater.pgsql.settings;
 
+import com.google.common.base.Ascii;
+import java.util.Arrays;
 import java.util.Locale;
 
 /** The characteristics of one transaction. */
@@ -20,8 +22,12 @@ public record TransactionMode(Isolation isolation, boolean readOnly) {
             return name().toLowerCase(Locale.ROOT).replace('_', ' ');
         }
 
-        static Isolation parse(String text) {
-            return valueOf(text.toUpperCase(Locale.ROOT).replace(' ', '_'));
+        /** @throws IllegalArgumentException unless it is the {@link #sqlName} of one */
+        public static Isolation parse(String text) {
+            return Arrays.stream(values())
+                    .filter(level -> Ascii.equalsIgnoreCase(level.sqlName(), text))
+                    .findFirst()
+                    .orElseThrow(IllegalArgumentException::new);
         }
     }
 }

@@ -23,4 +23,7 @@ public interface Values {
     /** The value as PostgreSQL prints it, in the session's time zone, or null for NULL. */
     @Nullable
     String text(int index);
+
+    /** The same values, which stay valid after their statement. */
+    Values copy();
 }

@@ -243,17 +243,22 @@ class CodecsAgainstPostgresTest {
 
     private String recopied(List<Field> fields, String inOptions, String outOptions, byte[] data) {
         var out = new Buffer(64);
-        var writer =
-                new CopyWriter(fields, CopyOptions.parse(TokenCursor.of(outOptions)), zone, ClientEncoding.UTF8, out);
+        var writer = new CopyWriter(
+                fields,
+                CopyOptions.parse(TokenCursor.of(outOptions), CopyOptions.Direction.OUT),
+                zone,
+                ClientEncoding.UTF8,
+                out);
         if (outOptions.contains("header")) {
             writer.writeHeader();
         }
-        var reader = new CopyReader(fields, CopyOptions.parse(TokenCursor.of(inOptions)), zone, row -> {
-            writer.beginRow();
-            writer.writeText(row.text(0));
-            writer.writeText(row.text(1));
-            writer.endRow();
-        });
+        var reader = new CopyReader(
+                fields, CopyOptions.parse(TokenCursor.of(inOptions), CopyOptions.Direction.IN), zone, row -> {
+                    writer.beginRow();
+                    writer.writeText(row.text(0));
+                    writer.writeText(row.text(1));
+                    writer.endRow();
+                });
         for (int at = 0; at < data.length; at++) {
             reader.feed(data, at, 1);
         }

@@ -3,6 +3,7 @@ package io.tidewater.pgwire.server;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.settings.SessionSettings;
 import java.net.SocketAddress;
+import java.util.function.Predicate;
 
 /** A session's view of its connection. Only {@link #cancel}, {@link #terminate} and the facts are thread-safe. */
 public interface Client {
@@ -17,8 +18,14 @@ public interface Client {
 
     SessionSettings settings();
 
-    /** What SHOW would answer, which also covers the transaction's mode and what the session computes. */
-    String show(String name);
+    /** Whether the transaction is read-only now. That may change between its statements. */
+    boolean isReadOnly();
+
+    /** Whether a Bind message has made a portal of this name. Cursors share those names. */
+    boolean hasPortal(String name);
+
+    /** Closes the portals whose names pass a test, apart from the one that is running. */
+    void closePortals(Predicate<String> named);
 
     /** Whether the client has opened a transaction block, as opposed to running one implicit transaction. */
     boolean inTransactionBlock();

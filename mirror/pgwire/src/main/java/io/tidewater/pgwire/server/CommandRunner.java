@@ -6,6 +6,8 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionCommand;
 import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgsql.settings.SettingValues;
+import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.RowWriter;
@@ -27,6 +29,7 @@ final class CommandRunner {
         this.transaction = transaction;
         this.names = names;
         this.settings = client.settings();
+        deriveSettings();
     }
 
     List<Field> fields(SessionCommand command) {
@@ -57,8 +60,10 @@ final class CommandRunner {
             case SessionCommand.SetDefaultMode(var mode) -> done("SET", () -> setDefaultMode(mode));
             case SessionCommand.Assign(String tag, String name, String value, boolean local) ->
                 done(tag, () -> settings.set(name, value, local));
+            case SessionCommand.KeepCurrent(String name, boolean local) ->
+                done("SET", () -> settings.set(name, settings.known(name), local));
             case SessionCommand.ResetAll _ -> done("RESET", settings::resetAll);
-            case SessionCommand.Show(String name) -> shown(List.of(List.of(show(Ascii.toLowerCase(name)))));
+            case SessionCommand.Show(String name) -> shown(List.of(List.of(settings.get(name))));
             case SessionCommand.ShowAll _ ->
                 shown(settings.all().entrySet().stream()
                         .map(setting -> List.of(setting.getKey(), setting.getValue(), ""))
@@ -78,7 +83,7 @@ final class CommandRunner {
         return switch (command) {
             case SessionCommand.Show(String name) ->
                 Convention.of(name).isPresent() || Ascii.equalsIgnoreCase(name, "transaction_isolation");
-            case SessionCommand.ShowAll _ -> true;
+            case SessionCommand.ShowAll _, SessionCommand.KeepCurrent _ -> true;
             // Half a DateStyle keeps the other half.
             case SessionCommand.Assign assign -> Convention.of(assign.name()).orElse(null) == Convention.DATE_STYLE;
             default -> false;
@@ -94,19 +99,20 @@ final class CommandRunner {
         }
     }
 
-    String show(String name) {
-        String computed = session.show(name);
-        if (computed != null) {
-            return computed;
-        }
-        return switch (name) {
-            case "transaction_isolation" -> transaction.mode().isolation().sqlName();
-            case "transaction_read_only" -> onOrOff(transaction.mode().readOnly() || session.isStandby());
-            case "transaction_deferrable" -> "off";
-            case "in_hot_standby" -> onOrOff(session.isStandby());
-            case "session_authorization" -> client.user();
-            default -> settings.get(name);
-        };
+    private void deriveSettings() {
+        settings.derive(
+                "transaction_isolation",
+                () -> transaction.mode().isolation().sqlName(),
+                value -> transaction.changeMode(
+                        new SessionCommand.ModeChange(TransactionMode.Isolation.parse(value), null)));
+        settings.derive(
+                "transaction_read_only",
+                () -> onOrOff(client.isReadOnly() || session.isStandby()),
+                value ->
+                        transaction.changeMode(new SessionCommand.ModeChange(null, SettingValues.parseBoolean(value))));
+        settings.derive("transaction_deferrable", () -> "off");
+        settings.derive("in_hot_standby", () -> onOrOff(session.isStandby()));
+        settings.derive("session_authorization", client::user);
     }
 
     private void discardTemporary() {
@@ -122,7 +128,8 @@ final class CommandRunner {
         }
         settings.set(SessionSettings.ROLE, null, false);
         settings.resetAll();
-        names.closeStatements();
+        names.closeNamedStatements();
+        names.closeIdlePortals(_ -> true);
         session.discard();
     }
 
@@ -139,7 +146,7 @@ final class CommandRunner {
 
     private Result deallocate(@Nullable String name) {
         if (name == null) {
-            return done("DEALLOCATE ALL", names::closeStatements);
+            return done("DEALLOCATE ALL", names::closeNamedStatements);
         }
         names.statement(name);
         return done("DEALLOCATE", () -> names.closeStatement(name));

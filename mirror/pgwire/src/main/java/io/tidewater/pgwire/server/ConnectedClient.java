@@ -1,6 +1,5 @@
 package io.tidewater.pgwire.server;
 
-import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -13,8 +12,8 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,7 @@ final class ConnectedClient implements Client {
 
     private ClientEncoding encoding = ClientEncoding.UTF8;
     private @Nullable Transaction transaction;
-    private UnaryOperator<String> shown;
+    private @Nullable StatementNamespace names;
 
     // Guarded by this, so that a cancel cannot pass on to the next statement.
     private @Nullable Session running;
@@ -72,14 +71,13 @@ final class ConnectedClient implements Client {
         this.settings = settings;
         this.in = in;
         this.out = out;
-        this.shown = settings::get;
         in.follow(this::encoding);
         out.follow(this::encoding);
     }
 
-    void attach(Transaction current, UnaryOperator<String> show) {
-        shown = show;
+    void attach(Transaction current, StatementNamespace namespace) {
         transaction = current;
+        names = namespace;
     }
 
     ClientEncoding encoding() {
@@ -116,8 +114,18 @@ final class ConnectedClient implements Client {
     }
 
     @Override
-    public String show(String name) {
-        return shown.apply(Ascii.toLowerCase(name));
+    public boolean isReadOnly() {
+        return transaction != null && transaction.mode().readOnly();
+    }
+
+    @Override
+    public boolean hasPortal(String name) {
+        return names != null && names.hasPortal(name);
+    }
+
+    @Override
+    public void closePortals(Predicate<String> named) {
+        Objects.requireNonNull(names).closeIdlePortals(named);
     }
 
     @Override

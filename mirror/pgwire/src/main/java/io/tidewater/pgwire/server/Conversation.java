@@ -43,6 +43,12 @@ final class Conversation {
     private boolean skippingToSync;
     private boolean isReady;
     private boolean reportedStandby;
+
+    /** What the last message prepared, if it was a Parse. */
+    private @Nullable Prepared justParsed;
+
+    /** A portal that has not started is described by the Execute right behind, since its columns are those of its run. */
+    private @Nullable Portal toDescribe;
     /**
      * Drivers send BEGIN by itself, with the first statement right behind it. Its reply then travels with that
      * statement's, which saves a packet and a wake-up at both ends.
@@ -55,11 +61,11 @@ final class Conversation {
         this.in = in;
         this.out = out;
         this.names = new StatementNamespace(in.memory);
-        this.transaction = new Transaction(client, session, names);
+        this.transaction = new Transaction(client, session, names, in.memory);
         this.commands = new CommandRunner(client, session, transaction, names);
         this.portals = new PortalRunner(client, session, transaction, commands, in, out);
         this.reportParameter = out::parameterStatus;
-        client.attach(transaction, commands::show);
+        client.attach(transaction, names);
     }
 
     void run() throws IOException {
@@ -115,10 +121,12 @@ final class Conversation {
             session.noteMessage();
             transaction.start();
         }
+        Prepared parsedBefore = justParsed;
+        justParsed = null;
         switch (type) {
             case 'Q' -> query();
             case 'P' -> parse();
-            case 'B' -> bind();
+            case 'B' -> bind(parsedBefore);
             case 'D' -> describe();
             case 'E' -> execute();
             case 'C' -> close();
@@ -135,6 +143,7 @@ final class Conversation {
         String sql = in.readString();
         in.expectEnd();
         in.release();
+        names.closeStatement("");
         List<Lexer.Span> statements = Lexer.split(sql, Suppliers.memoize(this::literalRules));
         if (statements.isEmpty()) {
             out.send(MessageWriter.EMPTY_QUERY);
@@ -211,6 +220,9 @@ final class Conversation {
 
     private void parse() {
         String name = in.readString();
+        if (name.isEmpty()) {
+            names.closeStatement(name); // Even if this one fails, no Bind may find the one before.
+        }
         String sql = in.readString();
         List<Lexer.Span> statements = Lexer.split(sql, Suppliers.memoize(this::literalRules));
         List<PgType> types = new ArrayList<>();
@@ -245,6 +257,7 @@ final class Conversation {
             }
         }
         names.addStatement(name, prepared);
+        justParsed = prepared;
         out.send(MessageWriter.PARSE_COMPLETE);
     }
 
@@ -259,15 +272,17 @@ final class Conversation {
             names.weighNextStatement(
                     3L * Math.max(span.sql().length(), shown.length()) + BYTES_OF_A_STATEMENT, bytes / 3);
             Optional<SessionCommand> command = SessionCommand.parse(span.sql());
-            if (command.orElse(null) instanceof SessionCommand.Execute execute) {
+            if (command.filter(SessionCommand::endsFailure).isEmpty()) {
                 transaction.checkNotFailed();
+            }
+            if (command.orElse(null) instanceof SessionCommand.Execute execute) {
                 return new Prepared.OfSession(
                         shown, new ExecuteStatement(execute, names, session, client), declaredTypes);
             } else if (command.isPresent()) {
                 return new Prepared.Command(shown, command.get(), declaredTypes, commands.fields(command.get()));
             }
-            transaction.checkNotFailed();
-            return new Prepared.OfSession(shown, session.prepare(span.sql(), declaredTypes), declaredTypes);
+            return new Prepared.OfSession(
+                    shown, VoidArguments.prepare(session, span.sql(), declaredTypes), declaredTypes);
         } catch (PgException e) {
             throw inMessage(e, span);
         } finally {
@@ -281,40 +296,67 @@ final class Conversation {
                 : message.substring(0, message.offsetByCodePoints(MAX_SHOWN, -1));
     }
 
-    private void bind() {
+    private void bind(@Nullable Prepared parsedBefore) {
         String name = in.readString();
+        Prepared statement = names.statementToBind(in.readString());
+        if (!statement.runsInFailedTransaction()) {
+            transaction.checkNotFailed();
+        }
+        if (session.hasCursor(name)) {
+            throw new PgException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+        }
         Portal portal = names.portalToBind(name);
         names.keepPortal(name, in.remaining());
         portal.bind(
-                names.statementToBind(in.readString()), in, client.settings().zone());
+                statement, statement.equals(parsedBefore), in, client.settings().zone());
         portal.parameters.readNumbersBy(session::literalRules);
         portal.parameters.readTextAs(client.settings().state().inputStyle());
+        portals.afterBinding(portal);
         out.send(MessageWriter.BIND_COMPLETE);
     }
 
     private void execute() throws IOException {
-        Portal portal = names.portal(in.readString());
+        Portal undescribed = toDescribe;
+        toDescribe = null;
+        String name = in.readString();
+        if (session.hasCursor(name)) {
+            throw PgException.unsupported("an Execute message for a cursor that was declared in SQL")
+                    .withHint("Use FETCH.");
+        }
+        Portal portal = names.portal(name);
         session.noteStatement(portal.prepared().sql());
-        complete(portals.run(portal, in.readInt(), false));
+        if (undescribed != null && !undescribed.equals(portal)) {
+            portals.describe(undescribed);
+        }
+        complete(portals.run(portal, in.readInt(), portal.equals(undescribed)));
     }
 
     private void describe() {
         if (concernsStatement()) {
             Prepared statement = names.statement(in.readString());
+            if (!statement.fields().isEmpty()) {
+                transaction.checkNotFailed();
+            }
             out.parameterDescription(statement.parameterOids());
             out.rowDescription(
-                    statement.describe(), new boolean[statement.fields().size()]);
+                    statement.fields(), new boolean[statement.fields().size()]);
         } else {
             describePortal(in.readString());
         }
     }
 
     private void describePortal(String name) {
-        List<Field> cursor = session.cursorFields(name);
-        if (cursor.isEmpty()) {
-            portals.describe(names.portal(name));
+        if (session.hasCursor(name)) {
+            transaction.checkNotFailed();
+            List<Field> fields = session.cursorFields(name);
+            out.rowDescription(fields, new boolean[fields.size()]);
+            return;
+        }
+        Portal portal = names.portal(name);
+        if (portal.result() == null && !portal.prepared().fields().isEmpty() && in.nextIs('E')) {
+            toDescribe = portal;
         } else {
-            out.rowDescription(cursor, new boolean[cursor.size()]);
+            portals.describe(portal);
         }
     }
 
@@ -322,7 +364,9 @@ final class Conversation {
         if (concernsStatement()) {
             names.closeStatement(in.readString());
         } else {
-            names.closePortal(in.readString());
+            String name = in.readString();
+            names.closePortal(name);
+            session.closeCursor(name);
         }
         out.send(MessageWriter.CLOSE_COMPLETE);
     }
@@ -343,6 +387,7 @@ final class Conversation {
 
     private void ready() throws IOException {
         skippingToSync = false;
+        toDescribe = null;
         names.endExchange();
         client.renewTimeout();
         client.settings().reportChanges(reportParameter);

@@ -24,6 +24,7 @@ final class Portal {
     private static final boolean[] NO_FORMATS = {};
 
     final EncodedValues parameters = new EncodedValues();
+    boolean running;
 
     private final Buffer bindMessage = new Buffer(0);
     private @Nullable Prepared prepared;
@@ -31,7 +32,9 @@ final class Portal {
     private @Nullable Result result;
     private List<Field> fields = List.of();
     private Result.@Nullable Rows rows;
-    private boolean failed;
+    private boolean spent;
+    private boolean described;
+    private boolean followsParse;
 
     /** Binds a statement of the simple protocol, which has no parameters and answers in text. */
     void bind(Prepared statement) {
@@ -41,11 +44,17 @@ final class Portal {
         }
         formats = NO_FORMATS;
         prepared = statement;
+        followsParse = true;
     }
 
-    /** Binds from the rest of a Bind message. */
-    void bind(Prepared statement, MessageReader in, ZoneId zone) {
+    /**
+     * Binds from the rest of a Bind message.
+     *
+     * @param justParsed whether the message before it prepared the statement
+     */
+    void bind(Prepared statement, boolean justParsed, MessageReader in, ZoneId zone) {
         close();
+        followsParse = justParsed;
         byte[] bytes = in.array();
         int shift = 0;
         if (!in.isLarge()) {
@@ -110,9 +119,27 @@ final class Portal {
         return requireNonNull(prepared);
     }
 
-    /** Known once the portal has started. */
+    /** Known once the portal has started, or has been described. */
     List<Field> fields() {
         return fields;
+    }
+
+    /** The columns, which it must have from now on. */
+    List<Field> describe() {
+        if (result == null && !described) {
+            fields = prepared().fields();
+        }
+        described = true;
+        return fields;
+    }
+
+    /** Whether the client cannot yet rely on the columns that its statement was prepared with. */
+    boolean completesPreparing() {
+        return followsParse && !described;
+    }
+
+    static PgException resultTypeChanged() {
+        return new PgException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED);
     }
 
     boolean[] binaryColumns() {
@@ -132,24 +159,30 @@ final class Portal {
 
     void start(Result outcome) {
         result = outcome;
-        fields = prepared().fields();
         rows = switch (outcome) {
             case Result.Rows selected -> selected;
             case Result.CopyOut copy -> copy.rows();
             case Result.Done _, Result.CopyIn _, Result.CopyBytes _ -> null;
         };
+        if (described
+                && outcome instanceof Result.Rows
+                && !Field.readAlike(fields, prepared().fields())) {
+            throw resultTypeChanged();
+        }
+        fields = prepared().fields();
     }
 
-    /** Running the portal again yields no more rows. */
+    /** Running a query again yields no more rows. Any other statement cannot run again. */
     void finish(Result.Done done) {
         closeRows();
         forgetParameters();
+        spent = !(result instanceof Result.Rows) && fields.isEmpty();
         result = done.rows() > 0 ? new Result.Done(done.command(), 0) : done;
     }
 
     /** A savepoint may keep the portal, but rows that it has taken and not delivered are gone. */
     void fail() {
-        failed = true;
+        spent = true;
         if (rows != null) {
             rows.fail();
         }
@@ -157,8 +190,9 @@ final class Portal {
     }
 
     void checkRunnable() {
-        if (failed) {
-            throw new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "a portal that has failed cannot be run");
+        if (spent) {
+            throw new PgException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "a portal that has failed or is done cannot be run");
         }
     }
 
@@ -178,7 +212,8 @@ final class Portal {
         closeRows();
         prepared = null;
         result = null;
-        failed = false;
+        spent = false;
+        described = false;
         fields = List.of();
         forgetParameters();
     }

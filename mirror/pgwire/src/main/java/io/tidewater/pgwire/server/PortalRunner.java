@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,22 +46,33 @@ final class PortalRunner {
         this.out = out;
     }
 
-    /** Sends the portal's columns. A query starts here, since its columns are those of the position that it reads. */
-    void describe(Portal portal) {
-        if (portal.result() == null && !portal.prepared().fields().isEmpty()) {
-            transaction.checkNotFailed();
-            portal.checkRunnable();
-            client.startStatement(session);
-            try {
-                start(portal);
-            } catch (RuntimeException | Error e) {
-                portal.fail();
-                throw e;
-            } finally {
-                client.endStatement();
-            }
+    /** As in PostgreSQL, a query reads as of its Bind message, and any other statement at most fixes its block's snapshot there. */
+    void afterBinding(Portal portal) {
+        if (!(portal.prepared() instanceof Prepared.OfSession prepared)) {
+            return;
         }
-        out.rowDescription(portal.prepared().describe(), portal.binaryColumns());
+        client.startStatement(session);
+        try {
+            if (prepared.statement().startsWhenBound()) {
+                session.noteStatement(prepared.sql());
+                start(portal);
+            } else {
+                transaction.afterPreparing(prepared);
+            }
+        } catch (RuntimeException | Error e) {
+            portal.fail();
+            throw e;
+        } finally {
+            client.endStatement();
+        }
+    }
+
+    void describe(Portal portal) {
+        List<Field> fields = portal.describe();
+        if (!fields.isEmpty()) {
+            transaction.checkNotFailed();
+        }
+        out.rowDescription(fields, portal.binaryColumns());
     }
 
     /**
@@ -82,6 +94,7 @@ final class PortalRunner {
         if (prepared instanceof Prepared.OfSession) {
             client.startStatement(session); // Commands cannot be cancelled: a commit must report its true outcome.
         }
+        portal.running = true;
         try {
             Result result = portal.result() != null ? portal.result() : start(portal);
             if (describe && result instanceof Result.Rows) {
@@ -103,32 +116,31 @@ final class PortalRunner {
             portal.fail();
             throw e;
         } finally {
+            portal.running = false;
             client.endStatement();
             client.renewTimeout();
         }
     }
 
     private Result start(Portal portal) {
-        if (portal.prepared() instanceof Prepared.Command prepared) {
-            Result result = commands.run(prepared.command());
+        if (portal.prepared() instanceof Prepared.Command it) {
+            Result result = commands.run(it.command());
             if (portal.isBound()) { // The end of a transaction closes even its own portal.
                 portal.start(result);
             }
             return result;
         }
-        Statement statement = ((Prepared.OfSession) portal.prepared()).statement();
-        if (statement.isQuery()) {
+        var prepared = (Prepared.OfSession) portal.prepared();
+        if (prepared.statement().isQuery()) {
             transaction.enterSession();
         }
-        Result result = statement.execute(portal.parameters);
+        Result result = prepared.execute(portal.parameters, portal.completesPreparing());
         portal.start(result);
-        if (result instanceof Result.Rows && !Field.readAlike(statement.fields(), portal.fields())) {
-            throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, Portal.RESULT_TYPE_CHANGED);
-        }
         return result;
     }
 
     private Result.@Nullable Done select(Portal portal, Result.Rows rows, long limit) throws IOException {
+        rows.resume();
         ZoneId zone = client.settings().zone();
         ClientEncoding encoding = client.encoding();
         long sent = new RowSender(
@@ -145,8 +157,9 @@ final class PortalRunner {
     }
 
     private Result.Done copyOut(Result.CopyOut copy) throws IOException {
+        copy.rows().resume();
         ZoneId zone = client.settings().zone();
-        ClientEncoding encoding = client.encoding();
+        ClientEncoding encoding = copy.options().encoding().orElseGet(client::encoding);
         Function<Buffer, CopyWriter> writers = to -> new CopyWriter(copy.fields(), copy.options(), zone, encoding, to);
         out.copyResponse('H', copy.fields().size(), false);
         if (copy.options().header() != CopyOptions.Header.NONE) {
@@ -162,6 +175,7 @@ final class PortalRunner {
 
     /** Drivers expect the file's header in the message of the first row, and its trailer in a message of its own. */
     private Result.Done copyOutBinary(Result.CopyOut copy) throws IOException {
+        copy.rows().resume();
         boolean[] binary = new boolean[copy.fields().size()];
         Arrays.fill(binary, true);
         ZoneId zone = client.settings().zone();

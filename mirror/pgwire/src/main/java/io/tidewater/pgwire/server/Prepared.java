@@ -3,12 +3,11 @@ package io.tidewater.pgwire.server;
 import io.tidewater.pgsql.settings.SessionCommand;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A parsed statement: the session's, a {@link SessionCommand}, or the empty one. */
 sealed interface Prepared {
@@ -33,26 +32,23 @@ sealed interface Prepared {
 
     List<Field> fields();
 
-    /** The columns, which stay fixed from now on because the client may rely on them. */
-    default List<Field> describe() {
-        return fields();
-    }
-
     final class OfSession implements Prepared {
         private final String sql;
         private final Statement statement;
         private final List<PgType> parameterTypes;
-        private @Nullable List<Field> described;
+        private List<Field> fields;
 
         OfSession(String sql, Statement statement, List<PgType> declaredTypes) {
             this.sql = sql;
             this.statement = statement;
             List<PgType> used = statement.parameterTypes();
             // A client may declare parameters that the statement does not use.
-            parameterTypes = declaredTypes.size() <= used.size()
-                    ? used
-                    : Stream.concat(used.stream(), declaredTypes.stream().skip(used.size()))
-                            .toList();
+            parameterTypes = IntStream.range(0, Math.max(used.size(), declaredTypes.size()))
+                    .mapToObj(i -> i >= used.size() || VoidArguments.isVoid(declaredTypes, i)
+                            ? declaredTypes.get(i)
+                            : used.get(i))
+                    .toList();
+            fields = statement.fields();
         }
 
         @Override
@@ -76,13 +72,23 @@ sealed interface Prepared {
 
         @Override
         public List<Field> fields() {
-            return described != null ? described : statement.fields();
+            return statement.hasOwnColumns() ? fields : statement.fields();
         }
 
-        @Override
-        public List<Field> describe() {
-            described = fields();
-            return described;
+        /**
+         * Every run has the columns that the statement had when it was prepared, since a client may know those without asking.
+         *
+         * @param completesPreparing whether nothing has happened since, so that it counts as prepared at the position of this run
+         */
+        Result execute(Values parameters, boolean completesPreparing) {
+            Result result = statement.execute(parameters);
+            if (completesPreparing) {
+                fields = statement.fields();
+            } else if (result instanceof Result.Rows rows && !Field.readAlike(statement.fields(), fields())) {
+                rows.close();
+                throw Portal.resultTypeChanged();
+            }
+            return result;
         }
     }
 
@@ -98,8 +104,6 @@ sealed interface Prepared {
 
     default boolean runsInFailedTransaction() {
         return this instanceof Empty
-                || (this instanceof Command it
-                        && (it.command() instanceof SessionCommand.End
-                                || it.command() instanceof SessionCommand.RollbackTo));
+                || (this instanceof Command it && it.command().endsFailure());
     }
 }

@@ -34,6 +34,9 @@ public sealed interface Result {
 
     /** Rows that the server pulls as fast as the client reads, perhaps over several Execute messages. */
     non-sealed interface Rows extends Result, AutoCloseable {
+        /** Called each time that the client asks for rows. Other statements may have run since the last time, or since the start. */
+        default void resume() {}
+
         /** Writes all cells of the next row, or returns false at the end without writing any. */
         boolean next(RowWriter row);
 

@@ -5,7 +5,6 @@ import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's state in a {@link Backend}. All calls but {@link #cancel} come from the connection's
@@ -61,8 +60,8 @@ public interface Session extends AutoCloseable {
     /** As part of the transaction. */
     default void dropTemporaryTables() {}
 
-    /** Called just before a transaction's first statement runs, when its mode can no longer change. */
-    void begin(TransactionMode mode);
+    /** Called just before a transaction's first statement runs, when its isolation can no longer change. */
+    void begin(TransactionMode.Isolation isolation);
 
     /** Ends the transaction even if it throws: no rollback follows. */
     void commit();
@@ -87,10 +86,12 @@ public interface Session extends AutoCloseable {
         return List.of();
     }
 
-    /** The answer to SHOW for a value that the session computes, or null to consult the settings. */
-    default @Nullable String show(String name) {
-        return null;
+    default boolean hasCursor(String name) {
+        return false;
     }
+
+    /** Does nothing if there is none. */
+    default void closeCursor(String name) {}
 
     /**
      * Wakes the running statement, from another thread, on a cancel request or timeout. {@link Client#checkCancelled}

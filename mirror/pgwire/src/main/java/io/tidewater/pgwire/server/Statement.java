@@ -25,6 +25,19 @@ public interface Statement {
     /** Runs the statement. The parameters stay valid until it has completed, or its rows have been closed. */
     Result execute(Values parameters);
 
+    /** False for one that returns the rows of whatever cursor or statement has some name when it runs. */
+    default boolean hasOwnColumns() {
+        return true;
+    }
+
+    /**
+     * True for a query, which reads as of its Bind message. Then {@link #execute} must change nothing, since the client may never ask
+     * for the rows.
+     */
+    default boolean startsWhenBound() {
+        return false;
+    }
+
     /** Whether it keeps little more than its text alive, since its plan is in a cache with a limit. */
     default boolean sharesPlan() {
         return false;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** A connection's prepared statements and portals by name. The empty name is replaced whenever it is used. */
 final class StatementNamespace {
@@ -85,6 +86,10 @@ final class StatementNamespace {
                         SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"" + name + "\" does not exist");
     }
 
+    boolean hasStatement(String name) {
+        return statements.containsKey(name);
+    }
+
     Prepared statementToBind(String name) {
         if (unnamedStatement == Unnamed.TO_RUN_ONCE && name.isEmpty()) {
             unnamedStatement = Unnamed.RUNNING_ONCE;
@@ -112,8 +117,10 @@ final class StatementNamespace {
         }
     }
 
-    void closeStatements() {
-        List.copyOf(statements.keySet()).forEach(this::closeStatement);
+    void closeNamedStatements() {
+        List.copyOf(statements.keySet()).stream()
+                .filter(name -> !name.isEmpty())
+                .forEach(this::closeStatement);
     }
 
     /** The unnamed portal lets go of its parameters once it has run. */
@@ -135,7 +142,7 @@ final class StatementNamespace {
         if (name.isEmpty()) {
             return unnamed;
         }
-        if (portals.containsKey(name) && portals.get(name).isBound()) {
+        if (hasPortal(name)) {
             throw new PgException(SqlState.DUPLICATE_CURSOR, "portal \"" + name + "\" already exists");
         }
         checkRoom(portals, MAX_PORTALS, "portals");
@@ -149,6 +156,18 @@ final class StatementNamespace {
             throw new PgException(SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
         }
         return portal;
+    }
+
+    boolean hasPortal(String name) {
+        return portals.containsKey(name) && portals.get(name).isBound();
+    }
+
+    void closeIdlePortals(Predicate<String> named) {
+        Map.copyOf(portals).forEach((name, portal) -> {
+            if (named.test(name) && !portal.running) {
+                closePortal(name);
+            }
+        });
     }
 
     void closePortal(String name) {

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection's transaction status.
+ * A connection's transaction: its status, mode and savepoints. Sessions keep no copy of those.
  *
  * <pre>
  * IMPLICIT -BEGIN-> BLOCK -error-> FAILED -ROLLBACK TO-> BLOCK
@@ -19,7 +19,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Transaction {
-    private record Savepoint(String name, SessionSettings.Saved settings, Runnable undoPortals, Runnable undoSession) {}
+    /** @param bytes what it has been charged for keeping the settings */
+    private record Savepoint(
+            String name,
+            boolean readOnly,
+            SessionSettings.Saved settings,
+            long bytes,
+            Runnable undoPortals,
+            Runnable undoSession) {}
 
     private static final int MAX_SAVEPOINTS = 10_000;
     private static final Result.Done COMMITTED = Result.Done.of("COMMIT");
@@ -28,6 +35,7 @@ final class Transaction {
     private final Client client;
     private final Session session;
     private final StatementNamespace names;
+    private final MemoryBudget.Account memory;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private TransactionStatus status = TransactionStatus.IMPLICIT;
     /** Fixed by the first query, since only that waits for the defaults that the session inherits. */
@@ -39,10 +47,11 @@ final class Transaction {
     private boolean sharesMessage;
     private boolean sessionBegun;
 
-    Transaction(Client client, Session session, StatementNamespace names) {
+    Transaction(Client client, Session session, StatementNamespace names, MemoryBudget.Account memory) {
         this.client = client;
         this.session = session;
         this.names = names;
+        this.memory = memory;
     }
 
     TransactionStatus status() {
@@ -81,6 +90,7 @@ final class Transaction {
     void start() {
         if (!started) {
             started = true;
+            settingsAtBegin = client.settings().state();
             session.noteTransaction();
         }
     }
@@ -99,7 +109,7 @@ final class Transaction {
     void enterSession() {
         if (!sessionBegun) {
             mode = mode();
-            session.begin(mode);
+            session.begin(mode.isolation());
             sessionBegun = true;
         }
     }
@@ -113,22 +123,24 @@ final class Transaction {
     }
 
     void changeMode(ModeChange change) {
-        if (mode == null) {
-            settingsAtBegin = settingsAtBegin != null
-                    ? settingsAtBegin
-                    : client.settings().state();
-            asked = asked.then(change);
-            return;
+        TransactionMode before = mode();
+        TransactionMode changed = change.applyTo(before);
+        if (sessionBegun || !savepoints.isEmpty()) {
+            String when = sessionBegun ? "before any query" : "outside any savepoint";
+            if (changed.isolation() != before.isolation()) {
+                throw new PgException(
+                        SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called " + when);
+            } else if (before.readOnly() && !changed.readOnly()) {
+                throw new PgException(
+                        SqlState.ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set " + when);
+            }
         }
-        TransactionMode changed = change.applyTo(mode());
-        if (sessionBegun && changed.isolation() != mode().isolation()) {
-            throw new PgException(
-                    SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
-        }
-        if (sessionBegun && changed.readOnly() != mode().readOnly() && !session.neverWrites()) {
-            throw PgException.unsupported("changing a transaction's access mode after its first query");
-        }
-        mode = changed;
+        apply(change);
+    }
+
+    private void apply(ModeChange change) {
+        asked = asked.then(change);
+        mode = mode == null ? null : change.applyTo(mode);
     }
 
     Result.Done end(SessionCommand.End command) {
@@ -162,7 +174,10 @@ final class Transaction {
         }
         status = TransactionStatus.FAILED;
         if (savepoints.isEmpty()) {
+            client.settings().endTransaction(false);
             leaveSession(false);
+        } else {
+            restoreSettings(savepoints.getLast());
         }
     }
 
@@ -173,7 +188,7 @@ final class Transaction {
         asked = ModeChange.NONE;
         started = false;
         sharesMessage = false;
-        savepoints.clear();
+        forgetSavepointsFrom(0);
         boolean committed = false;
         try {
             leaveSession(commit);
@@ -204,21 +219,41 @@ final class Transaction {
             throw new PgException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a transaction may have " + MAX_SAVEPOINTS + " savepoints");
         }
-        savepoints.add(new Savepoint(name, client.settings().save(), names.savepoint(), session.savepoint()));
+        SessionSettings.Saved settings = client.settings().save();
+        long bytes = !savepoints.isEmpty() && savepoints.getLast().settings().isSameAs(settings) ? 0 : settings.bytes();
+        if (!memory.tryKeep(bytes)) {
+            throw new PgException(
+                            SqlState.OUT_OF_MEMORY, "this node has no memory to keep the settings of another savepoint")
+                    .withHint("Release some savepoints.");
+        }
+        savepoints.add(new Savepoint(name, mode().readOnly(), settings, bytes, names.savepoint(), session.savepoint()));
     }
 
     void release(String name) {
         requireBlock("RELEASE SAVEPOINT");
-        savepoints.subList(indexOf(name), savepoints.size()).clear();
+        int index = indexOf(name);
+        apply(new ModeChange(null, savepoints.get(index).readOnly())); // As in PostgreSQL.
+        forgetSavepointsFrom(index);
     }
 
     void rollbackTo(String name) {
         requireBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
-        client.settings().restore(savepoints.getLast().settings());
+        forgetSavepointsFrom(indexOf(name) + 1);
+        restoreSettings(savepoints.getLast());
         savepoints.getLast().undoPortals().run();
         savepoints.getLast().undoSession().run();
         status = TransactionStatus.BLOCK;
+    }
+
+    private void restoreSettings(Savepoint savepoint) {
+        apply(new ModeChange(null, savepoint.readOnly()));
+        client.settings().restore(savepoint.settings());
+    }
+
+    private void forgetSavepointsFrom(int index) {
+        while (savepoints.size() > index) {
+            memory.letGo(savepoints.removeLast().bytes());
+        }
     }
 
     private int indexOf(String name) {

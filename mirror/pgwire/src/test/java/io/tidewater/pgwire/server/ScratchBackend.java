@@ -140,7 +140,7 @@ final class ScratchBackend implements Backend {
         private Statement copy(TokenCursor tokens) {
             tokens.expectKeyword("notes");
             boolean in = tokens.acceptKeywords("from", "stdin") || !tokens.acceptKeywords("to", "stdout");
-            CopyOptions options = CopyOptions.parse(tokens);
+            CopyOptions options = CopyOptions.parse(tokens, in ? CopyOptions.Direction.IN : CopyOptions.Direction.OUT);
             return new Plan(
                     List.of(),
                     List::of,
@@ -185,7 +185,7 @@ final class ScratchBackend implements Backend {
         }
 
         @Override
-        public void begin(TransactionMode mode) {
+        public void begin(TransactionMode.Isolation isolation) {
             checkState(written == null, "Already in a transaction");
             written = new ArrayList<>();
         }

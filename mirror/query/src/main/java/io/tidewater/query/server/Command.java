@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 sealed interface Command {
     record Select(String query) implements Command {}
 
-    record Copy(String query, CopyOptions options) implements Command {}
+    /** @param table empty if it has a query of its own */
+    record Copy(String query, Optional<CopiedTable> table, CopyOptions options) implements Command {}
+
+    /** @param columns empty for all */
+    record CopiedTable(String name, List<String> columns) {}
 
     record Explain(String query, boolean analyze, boolean verbose, boolean json) implements Command {}
 
@@ -130,7 +134,25 @@ sealed interface Command {
         }
 
         private Copy copy() {
-            String query = tokens.acceptSymbol("(") ? parenthesizedQuery() : tableQuery();
+            if (tokens.acceptSymbol("(")) {
+                return copy(parenthesizedQuery(), Optional.empty());
+            }
+            String table = tableName();
+            String name = tokens.peek(-1).text();
+            List<String> columns = tokens.peekSymbol("(") ? tokens.parenthesized(tokens::expectName) : List.of();
+            if (Set.copyOf(columns).size() < columns.size()) {
+                throw new PgException(SqlState.DUPLICATE_COLUMN, "a column is specified more than once");
+            }
+            return copy(
+                    columns.isEmpty()
+                            ? Translator.copyOf(table)
+                            : columns.stream()
+                                    .map(Quoting::identifier)
+                                    .collect(joining(", ", "SELECT ", " FROM " + table)),
+                    Optional.of(new CopiedTable(name, columns)));
+        }
+
+        private Copy copy(String query, Optional<CopiedTable> table) {
             if (tokens.acceptKeyword("from")) {
                 throw PgException.readOnly("COPY FROM");
             }
@@ -141,9 +163,9 @@ sealed interface Command {
                                 "COPY cannot write files or run programs on the server")
                         .withHint("Use COPY ... TO STDOUT, or psql's \\copy.");
             }
-            CopyOptions options = CopyOptions.parse(tokens);
+            CopyOptions options = CopyOptions.parse(tokens, CopyOptions.Direction.OUT);
             tokens.expectEnd();
-            return new Copy(query, options);
+            return new Copy(query, table, options);
         }
 
         private String parenthesizedQuery() {
@@ -180,17 +202,6 @@ sealed interface Command {
         private String tableName() {
             String first = Quoting.identifier(tokens.expectName());
             return tokens.acceptSymbol(".") ? first + "." + Quoting.identifier(tokens.expectIdentifier()) : first;
-        }
-
-        private String tableQuery() {
-            String table = tableName();
-            if (!tokens.peekSymbol("(")) {
-                return Translator.copyOf(table);
-            }
-            String columns = tokens.parenthesized(tokens::expectName).stream()
-                    .map(Quoting::identifier)
-                    .collect(joining(", "));
-            return "SELECT " + columns + " FROM " + table;
         }
 
         private Explain explain() {

@@ -4,18 +4,26 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.companion.Asker;
 import io.tidewater.companion.schema.Blueprint;
+import io.tidewater.companion.schema.Excerpt;
 import io.tidewater.companion.schema.SourceSchema;
 import io.tidewater.companion.server.Scans;
+import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.engine.SharedPlaces;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.EncodedValues;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Client;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.Attributes;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +43,7 @@ final class CompanionAsker implements Asker {
     private final QueryRunner.Standpoint standpoint;
     private final SharedPlaces places;
     private final SourceSchema schema;
+    private final SettingsRead settingsRead;
     private final Map<String, PreparedQuery> prepared = new HashMap<>();
     private final Map<String, Runnable> fetchChecks = new HashMap<>();
 
@@ -43,6 +52,7 @@ final class CompanionAsker implements Asker {
         this.client = client;
         this.runner = runner;
         this.standpoint = standpoint;
+        settingsRead = new SettingsRead(client.settings());
         SessionConventions.Meaning meaning = standpoint.meaning();
         Attributes database = standpoint.snapshot().database();
         schema = new SourceSchema(
@@ -101,6 +111,58 @@ final class CompanionAsker implements Asker {
     }
 
     @Override
+    public Map<String, String> settingsFor(Excerpt excerpt, boolean namesTemporaryView) {
+        if (namesTemporaryView || excerpt.mentions(CatalogFunction.CURRENT_USER.toArray(String[]::new))) {
+            settingsRead.note(SessionSettings.ROLE);
+        }
+        if (excerpt.mentions("current_setting") || namesTemporaryView) {
+            settingsRead.noteAnyCustom();
+            excerpt.tokens()
+                    .filter(token -> token.kind() == Token.Kind.STRING)
+                    .map(Token::text)
+                    .forEach(settingsRead::note);
+        }
+        SessionSettings settings = client.settings();
+        var ofSource = new SourceSettings(
+                settings,
+                standpoint.meaning().rights(),
+                standpoint.meaning().path(),
+                standpoint.namespace().server());
+        boolean meansSource = excerpt.definitionsMention("current_setting");
+        Map<String, String> known = new HashMap<>();
+        for (String name : settings.names()) {
+            try {
+                known.put(
+                        name, meansSource ? Objects.requireNonNull(ofSource.known(name, false)) : settings.known(name));
+            } catch (PgException e) {
+                if (e.state() != SqlState.FEATURE_NOT_SUPPORTED) {
+                    throw e;
+                }
+            }
+        }
+        known.put(SessionReads.POSITION, Long.toString(position()));
+        return known;
+    }
+
+    SettingsRead settingsRead() {
+        return settingsRead;
+    }
+
+    @Override
+    public boolean hasPrivilegesOf(String role) {
+        Rights rights = standpoint.meaning().rights();
+        return rights.grants().owner()
+                || rights.role()
+                        .filter(acting -> acting.role().superuser()
+                                || rights.access()
+                                        .role(role)
+                                        .filter(other -> acting.hasPrivilegesOf(
+                                                other.role().oid()))
+                                        .isPresent())
+                        .isPresent();
+    }
+
+    @Override
     public Scans.Opened scan(String query, List<@Nullable String> parameters) {
         if (prepared.size() == MAX_PREPARED) {
             prepared.clear();
@@ -111,6 +173,7 @@ final class CompanionAsker implements Asker {
         values.readTextAs(client.settings().state().inputStyle());
         QueryRows rows = runner.run(scan, values, FeedBounds::requireOwnStart);
         fetchChecks.putIfAbsent(LITERAL.matcher(query).replaceAll(""), rows.checkStyle());
+        settingsRead.noteAll(rows.origin().settings());
         return new Scans.Opened(rows.fields(), rows);
     }
 

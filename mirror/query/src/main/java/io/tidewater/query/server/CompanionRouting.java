@@ -1,7 +1,6 @@
 package io.tidewater.query.server;
 
 import io.tidewater.companion.CompanionSession;
-import io.tidewater.companion.TemporaryUse;
 import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.SqlText;
 import io.tidewater.pgsql.PgException;
@@ -14,6 +13,7 @@ import io.tidewater.pgwire.server.Statement;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -36,24 +36,30 @@ final class CompanionRouting {
     private final boolean isOn;
     private final CompanionSession session;
     private final CompanionStatements statements;
+    private final TemporaryNames temporaryNames;
     private final Supplier<Optional<SourceServer>> source;
 
     CompanionRouting(
             boolean isOn,
             CompanionSession session,
             CompanionStatements statements,
+            TemporaryNames temporaryNames,
             Supplier<Optional<SourceServer>> source) {
         this.isOn = isOn;
         this.session = session;
         this.statements = statements;
+        this.temporaryNames = temporaryNames;
         this.source = source;
     }
 
     Statement prepare(String sql, List<PgType> declaredTypes, Supplier<Statement> inMirror) {
         if (!isOn) {
             return inMirror.get();
-        } else if (namesTemporaryTable(sql)) {
-            return new Routed(sql, declaredTypes, null, null);
+        } else if (temporaryNames.occurIn(sql, declaredTypes)) {
+            var routed = new Routed(sql, declaredTypes, null, null);
+            routed.withoutTemporaries =
+                    session.useIn(SqlText.of(sql)).writes() ? null : () -> prepare(sql, declaredTypes, inMirror);
+            return routed;
         }
         try {
             return new Routed(sql, declaredTypes, inMirror.get(), null);
@@ -77,14 +83,6 @@ final class CompanionRouting {
         } catch (Declined e) {
             throw explained(e, writesTemporaryTable(sql, refusal) ? null : refusal);
         }
-    }
-
-    private boolean namesTemporaryTable(String sql) {
-        if (!session.hasTemporaryTables()) {
-            return false;
-        }
-        TemporaryUse use = session.useIn(SqlText.of(sql));
-        return use.namesOne() && !use.text().isKeyword(0, "fetch", "move");
     }
 
     private boolean writesTemporaryTable(String sql, PgException refusal) {
@@ -139,6 +137,9 @@ final class CompanionRouting {
         private final Statement first;
         private Statement last;
 
+        /** For a read that was prepared with a temporary table, prepares it for when its names no longer mean one. */
+        private @Nullable Supplier<Statement> withoutTemporaries;
+
         Routed(String sql, List<PgType> declaredTypes, @Nullable Statement inMirror, @Nullable PgException refusal) {
             this.sql = sql;
             this.declaredTypes = declaredTypes;
@@ -151,9 +152,13 @@ final class CompanionRouting {
         @Override
         public Result execute(Values parameters) {
             last = first;
-            if (inMirror == null) {
+            if (withoutTemporaries != null && !temporaryNames.occurIn(sql, declaredTypes)) {
+                return explaining(
+                        null,
+                        () -> runAs(Objects.requireNonNull(withoutTemporaries).get(), parameters));
+            } else if (inMirror == null) {
                 return explaining(refusal, () -> first.execute(parameters));
-            } else if (namesTemporaryTable(sql)) {
+            } else if (temporaryNames.occurIn(sql, declaredTypes)) {
                 return explaining(null, () -> inCompanion(parameters));
             }
             try {
@@ -167,7 +172,10 @@ final class CompanionRouting {
         }
 
         private Result inCompanion(Values parameters) {
-            Statement other = statements.prepare(sql, declaredTypes);
+            return runAs(statements.prepare(sql, declaredTypes), parameters);
+        }
+
+        private Result runAs(Statement other, Values parameters) {
             if (!other.parameterTypes().equals(first.parameterTypes())) {
                 throw new Declined("its parameters have other types there");
             }
@@ -198,6 +206,16 @@ final class CompanionRouting {
         @Override
         public boolean isQuery() {
             return first.isQuery();
+        }
+
+        @Override
+        public boolean hasOwnColumns() {
+            return first.hasOwnColumns();
+        }
+
+        @Override
+        public boolean startsWhenBound() {
+            return first.startsWhenBound();
         }
 
         @Override

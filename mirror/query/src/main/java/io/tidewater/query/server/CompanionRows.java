@@ -1,7 +1,6 @@
 package io.tidewater.query.server;
 
 import io.tidewater.companion.CompanionSession;
-import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.type.Field;
@@ -15,14 +14,16 @@ import java.util.stream.Stream;
 final class CompanionRows implements CursorRows {
     private final CompanionSession.Outcome outcome;
     private final CompanionAsker asker;
+    private final SessionReads reads;
     private final StatementRun run;
     private final SessionSettings settings;
     private final List<String> styles;
     private SessionSettings.State accepted;
 
-    CompanionRows(CompanionSession.Outcome outcome, CompanionAsker asker, StatementRun run) {
+    CompanionRows(CompanionSession.Outcome outcome, CompanionAsker asker, SessionReads reads, StatementRun run) {
         this.outcome = outcome;
         this.asker = asker;
+        this.reads = reads;
         this.run = run;
         settings = asker.client().settings();
         accepted = settings.state();
@@ -59,8 +60,13 @@ final class CompanionRows implements CursorRows {
     }
 
     @Override
-    public void beginFetch() {
-        asker.client().reportParameter(SessionReads.POSITION, Long.toString(position()));
+    public void followSettings() {
+        asker.settingsRead().requireUnchanged();
+    }
+
+    @Override
+    public void announcePosition() {
+        reads.reportAgain(position());
     }
 
     @Override
@@ -84,8 +90,7 @@ final class CompanionRows implements CursorRows {
     @SuppressWarnings("ReferenceEquality") // The state is one object until it changes.
     private void checkStyles() {
         if (settings.state() != accepted && !styles(settings).equals(styles)) {
-            throw PgException.unsupported("fetching rows after a change of a setting that they may depend on")
-                    .withHint("Change the setting before the query starts.");
+            throw SettingsRead.changed();
         }
         accepted = settings.state();
     }

@@ -14,6 +14,8 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Buffer;
 import io.tidewater.pgsql.codec.ClientEncoding;
+import io.tidewater.pgsql.codec.EncodedValues;
+import io.tidewater.pgsql.copy.CopyOptions;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
@@ -25,6 +27,7 @@ import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.activity.StatementRun;
+import io.tidewater.query.server.SessionStatement.Kind;
 import io.tidewater.query.view.ViewCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +46,7 @@ final class CompanionStatements {
     private final QueryRunner runner;
     private final Cursors cursors;
     private final CompanionSession session;
+    private final TemporaryNames temporaryNames;
 
     /** The data of a COPY, which the client may never finish. */
     private @Nullable Spool arriving;
@@ -53,13 +57,15 @@ final class CompanionStatements {
             SessionReads reads,
             QueryRunner runner,
             Cursors cursors,
-            CompanionSession session) {
+            CompanionSession session,
+            TemporaryNames temporaryNames) {
         this.shared = shared;
         this.client = client;
         this.reads = reads;
         this.runner = runner;
         this.cursors = cursors;
         this.session = session;
+        this.temporaryNames = temporaryNames;
     }
 
     /** @throws Declined as its runs may too */
@@ -72,8 +78,17 @@ final class CompanionStatements {
         }
         Command command = use.writes() && !text.isKeyword(0, "copy", "declare")
                 ? new Command.Select(text.sql())
-                : Command.parse(withColumns(text));
-        if (command instanceof Command.Define(ViewCommand change)) {
+                : Command.parse(text.sql());
+        if (command instanceof Command.Copy copy && copy.table().isPresent()) {
+            if (!temporaryNames.occurIn(sql, declaredTypes)) {
+                throw new Declined("it would ask the mirror for the same rows");
+            }
+            return SessionStatement.withoutQuery(
+                    Kind.COPY,
+                    declaredTypes,
+                    List::of,
+                    () -> copyOut(sql, copy.table().orElseThrow(), copy.options()));
+        } else if (command instanceof Command.Define(ViewCommand change)) {
             throw new PgException(
                     SqlState.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute %s on lasting and temporary objects together".formatted(change.tag()));
@@ -84,15 +99,19 @@ final class CompanionStatements {
                 declaredTypes);
         return switch (command) {
             case Command.Copy copy ->
-                query.as(List::of, values -> {
+                query.as(Kind.COPY, List::of, values -> {
                     CompanionRows rows = query.run(values);
                     return new Result.CopyOut(rows.fields(), copy.options(), rows);
                 });
             case Command.Declare declare ->
-                query.as(List::of, values -> cursors.declare(declare, client, () -> query.run(values)));
+                query.as(Kind.COMMAND, List::of, values -> cursors.declare(declare, () -> query.run(values)));
             case Command.Explain explain ->
-                query.as(() -> Explanation.fields(explain), values -> explain(query, values, explain));
-            default -> query.as(() -> query.fields, values -> query.run(values).asResult());
+                query.as(Kind.COMMAND, () -> Explanation.fields(explain), values -> explain(query, values, explain));
+            default ->
+                query.as(
+                        use.writes() ? Kind.COMMAND : Kind.QUERY,
+                        () -> query.fields,
+                        values -> query.run(values).asResult());
         };
     }
 
@@ -133,8 +152,8 @@ final class CompanionStatements {
             fields = shape.fields().orElse(List.of());
         }
 
-        Statement as(Supplier<List<Field>> columns, Function<Values, Result> action) {
-            return QuerySession.statement(parameters, columns, action, reads::pin);
+        Statement as(Kind kind, Supplier<List<Field>> columns, Function<Values, Result> action) {
+            return new SessionStatement(kind, parameters, columns, action, reads::pin);
         }
 
         CompanionRows run(Values values) {
@@ -156,7 +175,7 @@ final class CompanionStatements {
             return ask(
                     statement,
                     true,
-                    asker -> new CompanionRows(session.run(asker, request, texts, input), asker, record));
+                    asker -> new CompanionRows(session.run(asker, request, texts, input), asker, reads, record));
         } catch (RuntimeException e) {
             record.failed(e);
             record.end(0);
@@ -189,15 +208,31 @@ final class CompanionStatements {
         }
     }
 
-    /** A COPY of a whole temporary table, with its columns listed. Any other statement stays as it is. */
+    /** Each run looks the table up anew. */
+    private Result copyOut(String statement, Command.CopiedTable table, CopyOptions options) {
+        if (session.temporaryRelations().stream().noneMatch(it -> it.name().equals(table.name()) && it.kind() == 'r')) {
+            throw new PgException(
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "cannot copy from \"%s\", which is no plain table".formatted(table.name()))
+                    .withHint("Try the COPY (SELECT ...) TO variant.");
+        }
+        List<String> columns = table.columns().isEmpty()
+                ? ask(statement, false, asker -> session.copiedColumns(asker, table.name()))
+                : table.columns();
+        String query = columns.stream()
+                .map(Quoting::identifier)
+                .collect(joining(", ", "SELECT ", " FROM ONLY pg_temp." + Quoting.identifier(table.name())));
+        CompanionRows rows = execute(
+                statement, new CompanionSession.Request(SqlText.of(query), List.of()), new EncodedValues(), null);
+        return new Result.CopyOut(rows.fields(), options, rows);
+    }
+
+    /** A COPY into a temporary table, with its columns listed. */
     private String withColumns(SqlText text) {
         int name = text.at(2).isSymbol(".") ? 3 : 1;
-        if (!text.isKeyword(0, "copy")
-                || !text.at(1).isIdentifier()
-                || text.at(name + 1).isSymbol("(")) {
+        if (text.at(name + 1).isSymbol("(")
+                || !session.isTemporary(text.at(name).text())) {
             return text.sql();
-        } else if (!session.useIn(text).namesOne()) {
-            throw new Declined("it would ask the mirror for the same rows");
         }
         List<String> columns = ask(
                 text.sql(),
@@ -210,7 +245,8 @@ final class CompanionStatements {
     }
 
     private Statement copyIn(SqlText given) {
-        return QuerySession.statement(
+        return new SessionStatement(
+                Kind.COPY,
                 new PreparedQuery.Parameters(List.of(), Map.of()),
                 List::of,
                 values -> {

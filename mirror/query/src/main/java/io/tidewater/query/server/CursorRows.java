@@ -11,6 +11,15 @@ interface CursorRows extends Result.Rows {
     /** Passes over a row, or returns false at the end. */
     boolean skip();
 
-    /** Called before each FETCH or MOVE. */
-    void beginFetch();
+    /** Makes sure that the remaining rows are those of the settings as they are now, or throws. */
+    void followSettings();
+
+    /** Tells the client the position of these rows. */
+    void announcePosition();
+
+    @Override
+    default void resume() {
+        followSettings();
+        announcePosition();
+    }
 }

@@ -54,6 +54,16 @@ final class Cursors {
             }
         }
 
+        /** One that has outlived its transaction keeps the settings of that. */
+        void resume() {
+            failed = true; // Unless this returns.
+            if (life != Life.SESSION && !ended) {
+                result.followSettings();
+            }
+            result.announcePosition();
+            failed = false;
+        }
+
         /** Goes to the next row, if taking it succeeds. */
         boolean advance(BooleanSupplier take) {
             if (!ended) {
@@ -86,9 +96,14 @@ final class Cursors {
         }
 
         @Override
+        public void resume() {
+            cursor.result.announcePosition();
+        }
+
+        @Override
         public boolean next(RowWriter row) {
             if (overtaken) {
-                throw PgException.unsupported("going on with a FETCH after a later one from its cursor");
+                throw PgException.unsupported("going on with a FETCH after its cursor has moved on or closed");
             }
             cursor.checkRunnable();
             if (remaining == 0) {
@@ -117,14 +132,23 @@ final class Cursors {
     }
 
     private final Map<String, Cursor> open = new HashMap<>();
+    private final Client client;
     private long declared;
 
-    Result declare(Command.Declare declare, Client client, Supplier<CursorRows> query) {
+    Cursors(Client client) {
+        this.client = client;
+    }
+
+    boolean has(String name) {
+        return open.containsKey(name);
+    }
+
+    Result declare(Command.Declare declare, Supplier<CursorRows> query) {
         if (!declare.withHold() && !client.inTransactionBlock()) {
             throw new PgException(
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
         }
-        if (open.containsKey(declare.cursor())) {
+        if (has(declare.cursor()) || client.hasPortal(declare.cursor())) {
             throw new PgException(SqlState.DUPLICATE_CURSOR, "cursor \"" + declare.cursor() + "\" already exists");
         }
         if (open.size() == MAX_CURSORS) {
@@ -159,9 +183,7 @@ final class Cursors {
                     ? new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
                     : PgException.unsupported("moving a cursor backward");
         }
-        cursor.failed = true; // Unless it starts.
-        cursor.result.beginFetch();
-        cursor.failed = false;
+        cursor.resume();
         long rows = fetch.way() == Command.Way.FORWARD ? distance : Math.min(distance, 1);
         var _ = cursor.skip(distance - rows);
         return fetch.move() ? new Result.Done("MOVE", cursor.skip(rows)) : new Fetched(cursor, rows);
@@ -171,12 +193,26 @@ final class Cursors {
     @CanIgnoreReturnValue
     Result close(@Nullable String name) {
         if (name == null) {
-            closeIf(_ -> true);
+            closeAll();
+            client.closePortals(_ -> true);
             return Result.Done.of("CLOSE CURSOR ALL");
+        } else if (client.hasPortal(name)) {
+            client.closePortals(name::equals);
+        } else {
+            closeIf(find(name)::equals);
         }
-        find(name).result.close();
-        open.remove(name);
         return Result.Done.of("CLOSE CURSOR");
+    }
+
+    void closeAll() {
+        closeIf(_ -> true);
+    }
+
+    /** PostgreSQL computes the rest of a cursor WITH HOLD just before its transaction commits. */
+    void prepareCommit() {
+        open.values().stream()
+                .filter(cursor -> cursor.life == Life.SESSION_IF_COMMITTED && !cursor.failed && !cursor.ended)
+                .forEach(cursor -> cursor.result.followSettings());
     }
 
     /** Returns what closes the cursors that are declared from now on. */
@@ -195,6 +231,9 @@ final class Cursors {
             boolean ending = ends.test(cursor);
 
             if (ending) {
+                if (cursor.sending != null) {
+                    cursor.sending.overtaken = cursor.sending.remaining > 0 && !cursor.ended;
+                }
                 cursor.result.close();
             }
             return ending;
@@ -203,7 +242,10 @@ final class Cursors {
 
     private Cursor find(String name) {
         Cursor cursor = open.get(name);
-        if (cursor == null) {
+        if (cursor == null && client.hasPortal(name)) {
+            throw PgException.unsupported("FETCH or MOVE for a portal of a Bind message")
+                    .withHint("Use an Execute message.");
+        } else if (cursor == null) {
             throw new PgException(SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
         }
         return cursor;

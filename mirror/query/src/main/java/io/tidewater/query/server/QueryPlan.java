@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.Binding;
+import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
@@ -73,6 +74,7 @@ final class QueryPlan {
             Suppliers.memoize(() -> new ScanUses(translation().narrowed()));
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
+    private final Supplier<Boolean> acts = Suppliers.memoize(this::findActs);
     private volatile @Nullable Rights accepted;
     private volatile Optional<String> partForDuckDb = Optional.empty();
     private volatile boolean brief;
@@ -134,20 +136,36 @@ final class QueryPlan {
     }
 
     private List<String> findSettings() {
-        List<Plan> steps = new ArrayList<>();
-        translation.plan().walk(steps::add);
-        translation.plan().commonTables().forEach(table -> table.plan().walk(steps::add));
-        return steps.stream()
-                .flatMap(step -> step.expressions().stream())
-                .flatMap(value -> value.parts().stream())
-                .flatMap(part -> part instanceof Expr.Hosted call
-                                && call.function().equals("current_setting")
+        return hostedCalls()
+                .flatMap(call -> call.function().equals("current_setting")
                                 && call.arguments().getFirst().constant() instanceof String name
                         ? Stream.of(name)
                         : Stream.empty())
                 .filter(SessionSettings::isCustom)
                 .distinct()
                 .toList();
+    }
+
+    /** Whether computing it does something. {@code set_config} waits until the client asks for a row. */
+    boolean acts() {
+        return acts.get();
+    }
+
+    private boolean findActs() {
+        return translation.signal().isPresent()
+                || hostedCalls()
+                        .map(Expr.Hosted::function)
+                        .anyMatch(name -> CatalogFunction.ACTING.contains(name) && !name.equals("set_config"));
+    }
+
+    private Stream<Expr.Hosted> hostedCalls() {
+        List<Plan> steps = new ArrayList<>();
+        translation.plan().walk(steps::add);
+        translation.plan().commonTables().forEach(table -> table.plan().walk(steps::add));
+        return steps.stream()
+                .flatMap(step -> step.expressions().stream())
+                .flatMap(value -> value.parts().stream())
+                .flatMap(part -> part instanceof Expr.Hosted call ? Stream.of(call) : Stream.empty());
     }
 
     RelationNamespace namespace() {

@@ -5,6 +5,8 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.activity.StatementRun;
+import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.scan.snapshot.Snapshot;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query's result on its way to the client.
  *
- * @param announce tells the client the result's position
  * @param changes takes effect with the first row
  * @param checkStyle throws if the session has come to want the rows otherwise than they were computed, or may no longer have them
  * @param run learns how the statement ends
@@ -22,33 +23,38 @@ import org.jspecify.annotations.Nullable;
 record QueryRows(
         List<Field> fields,
         AnswerRows rows,
-        Runnable announce,
+        Origin origin,
         SettingChanges changes,
         Runnable checkStyle,
         StatementRun run,
         Runnable onClose)
-        implements CursorRows {
-    /** These rows, once the client has asked for some. */
-    QueryRows started() {
+        implements Result.Rows {
+    /**
+     * What the rows were computed from.
+     *
+     * @param snapshot null if they took no read
+     */
+    record Origin(
+            @Nullable Snapshot snapshot,
+            long sinceNanos,
+            SessionConventions.Meaning meaning,
+            RelationNamespace namespace,
+            SettingsRead settings) {}
+
+    /** For when the client asks for rows. */
+    void applyChanges() {
         try {
             if (!changes.isEmpty() && rows.hasNext()) {
                 changes.apply();
+                origin.settings.acceptChanges();
             }
         } catch (RuntimeException e) {
             run.failed(e);
-            close();
             throw e;
         }
-        return this;
     }
 
-    @Override
-    public void beginFetch() {
-        started().announce.run();
-    }
-
-    @Override
-    public boolean skip() {
+    boolean skip() {
         return release(rows::skip);
     }
 

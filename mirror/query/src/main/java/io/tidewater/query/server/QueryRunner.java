@@ -250,6 +250,24 @@ final class QueryRunner implements AutoCloseable {
         return rows;
     }
 
+    /** Computes a result anew at its position, with the values that its settings have now. Its role and its names must be as they were. */
+    QueryRows runAgain(PreparedQuery query, Values parameters, QueryRows.Origin first) {
+        if (first.settings().wouldReadOtherwise()
+                || !conventions.meaning().equals(first.meaning())
+                || !first.namespace().own().areOf(views.seen())) {
+            throw SettingsRead.changed();
+        }
+        return first.snapshot() == null
+                ? run(query, parameters)
+                : reads.again(first.snapshot(), first.sinceNanos(), () -> run(query, parameters));
+    }
+
+    void announce(QueryRows.Origin origin) {
+        if (origin.snapshot() != null) {
+            reads.reportAgain(origin.snapshot().position().value());
+        }
+    }
+
     Result explain(PreparedQuery query, Values parameters, Command.Explain options) {
         StatementRun record = shared.activity().begin(client, query.statement());
         try {
@@ -355,7 +373,13 @@ final class QueryRunner implements AutoCloseable {
                 bound = bound.with(plan); // Binds the outcomes.
             }
             T result = action.apply(new SessionRun(
-                    bound, scope.changes(), translated, conventions.meaning(), client.database(), reads.mayMove()));
+                    bound,
+                    scope.changes(),
+                    scope.settingsRead(),
+                    translated,
+                    conventions.meaning(),
+                    client.database(),
+                    reads.mayMove()));
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });
@@ -564,14 +588,16 @@ final class QueryRunner implements AutoCloseable {
         Answer answer =
                 shared.forwarder().answer(run).orElseGet(() -> shared.router().answer(query));
         try {
-            Snapshot snapshot = query.scope().snapshotIfRead();
-            Runnable announce = snapshot == null
-                    ? () -> {}
-                    : () -> reads.report(snapshot.position().value());
+            var origin = new QueryRows.Origin(
+                    query.scope().snapshotIfRead(),
+                    environment.nanoTime(),
+                    run.meaning(),
+                    query.plan().namespace(),
+                    run.settingsRead());
             return new QueryRows(
                     query.plan().fields(),
                     new AnswerRows(answer, query.plan().fields()),
-                    announce,
+                    origin,
                     run.changes(),
                     checkStyle,
                     record,

@@ -8,6 +8,7 @@ import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.LiteralRules;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
@@ -17,32 +18,15 @@ import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.pgwire.server.TransactionStatus;
+import io.tidewater.query.server.SessionStatement.Kind;
 import io.tidewater.query.view.ViewCommand;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One connection: turns each kind of {@link Command} into a statement. */
 final class QuerySession implements Session {
-    private record LockStatement(List<PgType> parameterTypes, Supplier<Result> action) implements Statement {
-        @Override
-        public List<Field> fields() {
-            return List.of();
-        }
-
-        @Override
-        public Result execute(Values parameters) {
-            return action.get();
-        }
-
-        @Override
-        public boolean isQuery() {
-            return false;
-        }
-    }
 
     private final Shared shared;
     private final Client client;
@@ -52,9 +36,8 @@ final class QuerySession implements Session {
     private final CompanionSession companion;
     private final CompanionStatements companionStatements;
     private final CompanionRouting routing;
-    private final Cursors cursors = new Cursors();
+    private final Cursors cursors;
     private final DumpWarnings dumpWarnings = new DumpWarnings();
-    private boolean isReadOnly;
 
     QuerySession(Shared shared, Client client, Database database) {
         this.shared = shared;
@@ -65,15 +48,26 @@ final class QuerySession implements Session {
                 client,
                 shared.context().environment(),
                 shared.context().get(Settings.TABLES_RETENTION));
+        cursors = new Cursors(client);
         views = new SessionViews(shared.users(), reads);
         companion = new CompanionSession(shared.companion());
         runner = new QueryRunner(shared, client, reads, views, companion);
-        companionStatements = new CompanionStatements(shared, client, reads, runner, cursors, companion);
+        var temporaryNames = new TemporaryNames(client, runner, companion);
+        companionStatements =
+                new CompanionStatements(shared, client, reads, runner, cursors, companion, temporaryNames);
         routing = new CompanionRouting(
                 shared.companion().isOn(),
                 companion,
                 companionStatements,
+                temporaryNames,
                 () -> reads.latest().map(snapshot -> SourceServer.of(snapshot.database())));
+
+        SessionSettings settings = client.settings();
+        settings.derive(
+                "tidewater.timezone_release", () -> settings.state().zones().release());
+        settings.derive("lc_collate", () -> runner.sourceServer().collate());
+        settings.derive("lc_ctype", () -> runner.sourceServer().ctype());
+        settings.derive(SessionReads.POSITION, reads::lastPosition);
     }
 
     @Override
@@ -93,22 +87,23 @@ final class QuerySession implements Session {
             case Command.Select(String query) -> {
                 PreparedQuery prepared = runner.prepare(sql, query, declaredTypes);
                 yield statement(
-                        prepared.parameters(),
+                        prepared.reading().translated().plan().acts() ? Kind.COMMAND : Kind.QUERY,
+                        prepared,
                         prepared::fields,
-                        values -> select(prepared, values),
-                        () -> runner.fixSnapshot(prepared));
+                        values -> select(prepared, values));
             }
             case Command.Copy copy -> {
                 PreparedQuery prepared = runner.prepare(sql, copy.query(), declaredTypes);
-                yield statement(prepared.parameters(), List::of, values -> {
-                    QueryRows rows = runner.run(prepared, values).started();
+                yield statement(Kind.COPY, prepared, List::of, values -> {
+                    var rows = new OpenQuery(runner, prepared, values);
                     return new Result.CopyOut(rows.fields(), copy.options(), rows);
                 });
             }
             case Command.Explain explain -> {
                 PreparedQuery prepared = runner.prepare(sql, explain.query(), declaredTypes);
                 yield statement(
-                        prepared.parameters(),
+                        Kind.COMMAND,
+                        prepared,
                         () -> Explanation.fields(explain),
                         values -> runner.explain(prepared, values, explain));
             }
@@ -124,24 +119,30 @@ final class QuerySession implements Session {
                             .withHint("Run the query without a cursor.");
                 }
                 yield statement(
-                        prepared.parameters(),
+                        Kind.COMMAND,
+                        prepared,
                         List::of,
-                        values -> cursors.declare(declare, client, () -> runner.run(prepared, values)));
+                        values -> cursors.declare(declare, () -> new OpenQuery(runner, prepared, values.copy())));
             }
             case Command.Fetch fetch ->
-                statement(
-                        new PreparedQuery.Parameters(declaredTypes, Map.of()),
+                SessionStatement.withoutQuery(
+                        Kind.CONTROL,
+                        declaredTypes,
                         () -> fetch.move() ? List.of() : cursors.fields(fetch.cursor()),
-                        _ -> cursors.fetch(fetch));
-            case Command.Lock lock -> new LockStatement(declaredTypes, () -> lock(sql, lock));
+                        () -> cursors.fetch(fetch));
+            case Command.Lock lock ->
+                SessionStatement.withoutQuery(Kind.CONTROL, declaredTypes, List::of, () -> lock(sql, lock));
             case Command.Define(ViewCommand change) ->
-                statement(new PreparedQuery.Parameters(declaredTypes, Map.of()), List::of, _ -> define(sql, change));
+                SessionStatement.withoutQuery(Kind.COMMAND, declaredTypes, List::of, () -> define(sql, change));
             case Command.Close close ->
-                statement(
-                        new PreparedQuery.Parameters(declaredTypes, Map.of()),
-                        List::of,
-                        _ -> cursors.close(close.cursor()));
+                SessionStatement.withoutQuery(
+                        Kind.COMMAND, declaredTypes, List::of, () -> cursors.close(close.cursor()));
         };
+    }
+
+    private Statement statement(
+            Kind kind, PreparedQuery query, Supplier<List<Field>> fields, Function<Values, Result> action) {
+        return new SessionStatement(kind, query.parameters(), fields, action, () -> runner.fixSnapshot(query));
     }
 
     private Result select(PreparedQuery query, Values values) {
@@ -150,7 +151,7 @@ final class QuerySession implements Session {
                 query.reading().translated().plan(),
                 client,
                 () -> query.reading().meaning().rights());
-        Result rows = runner.run(query, values).started();
+        Result rows = new OpenQuery(runner, query, values);
         if (query.reading().translated().isRepeatable()) {
             shared.workload()
                     .note(client, query.reading().translated().plan().form().id(), query.query(), values, startNanos);
@@ -159,13 +160,13 @@ final class QuerySession implements Session {
     }
 
     private Result define(String sql, ViewCommand command) {
-        if (isReadOnly || reads.readsPast()) {
+        if (client.isReadOnly() || reads.readsPast()) {
             throw new PgException(
                     SqlState.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute %s %s"
                             .formatted(
                                     command.tag(),
-                                    isReadOnly ? "in a read-only transaction" : "under " + PastRules.AS_OF));
+                                    client.isReadOnly() ? "in a read-only transaction" : "under " + PastRules.AS_OF));
         }
         views.requireNewest();
         return runner.atOnePosition(sql, false, standpoint -> {
@@ -189,10 +190,8 @@ final class QuerySession implements Session {
     }
 
     @Override
-    public void begin(TransactionMode mode) {
-        reads.beginTransaction(mode.isolation().keepsSnapshot());
-        isReadOnly = mode.readOnly();
-        companion.begin(mode.readOnly());
+    public void begin(TransactionMode.Isolation isolation) {
+        reads.beginTransaction(isolation.keepsSnapshot());
     }
 
     @Override
@@ -242,7 +241,7 @@ final class QuerySession implements Session {
 
     @Override
     public void discard() {
-        cursors.close(null);
+        cursors.closeAll();
         companion.close();
     }
 
@@ -256,11 +255,17 @@ final class QuerySession implements Session {
         companion.dropTemporaryTables();
     }
 
+    /** Each part first does all that can fail. Then one step decides: that of the views if they change, since they last. */
     @Override
     public void commit() {
         boolean committed = false;
         try {
-            views.commit();
+            cursors.prepareCommit();
+            if (views.haveChanged()) {
+                companion.commitAfter(views::commit);
+            } else {
+                companion.endTransaction(true);
+            }
             committed = true;
         } finally {
             endTransaction(committed);
@@ -278,7 +283,7 @@ final class QuerySession implements Session {
         reads.endTransaction();
         runner.endTransaction();
         companionStatements.forgetCopy();
-        companion.endTransaction(committed);
+        companion.endTransaction(false);
     }
 
     @Override
@@ -292,64 +297,21 @@ final class QuerySession implements Session {
     }
 
     @Override
-    public @Nullable String show(String name) {
-        if (name.equalsIgnoreCase("tidewater.timezone_release")) {
-            return client.settings().state().zones().release();
+    public boolean hasCursor(String name) {
+        return cursors.has(name);
+    }
+
+    @Override
+    public void closeCursor(String name) {
+        if (cursors.has(name)) {
+            cursors.close(name);
         }
-        if (name.equalsIgnoreCase("lc_collate") || name.equalsIgnoreCase("lc_ctype")) {
-            SourceServer server = runner.sourceServer();
-            return name.equalsIgnoreCase("lc_ctype") ? server.ctype() : server.collate();
-        }
-        return name.equalsIgnoreCase(SessionReads.POSITION) ? reads.lastPosition() : null;
     }
 
     @Override
     public void close() {
-        cursors.close(null);
+        cursors.closeAll();
         runner.close();
         companion.close();
-    }
-
-    private static Statement statement(
-            PreparedQuery.Parameters parameters, Supplier<List<Field>> fields, Function<Values, Result> action) {
-        return statement(parameters, fields, action, () -> {});
-    }
-
-    static Statement statement(
-            PreparedQuery.Parameters parameters,
-            Supplier<List<Field>> fields,
-            Function<Values, Result> action,
-            Runnable fixSnapshot) {
-        return new Statement() {
-            @Override
-            public boolean sharesPlan() {
-                return true;
-            }
-
-            @Override
-            public void fixSnapshot() {
-                fixSnapshot.run();
-            }
-
-            @Override
-            public List<PgType> parameterTypes() {
-                return parameters.types();
-            }
-
-            @Override
-            public Map<Integer, Field.Printed> printedParameters() {
-                return parameters.printed();
-            }
-
-            @Override
-            public List<Field> fields() {
-                return fields.get();
-            }
-
-            @Override
-            public Result execute(Values values) {
-                return action.apply(values);
-            }
-        };
     }
 }

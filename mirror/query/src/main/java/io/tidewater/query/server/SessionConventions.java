@@ -22,7 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class SessionConventions {
     }
 
     private final Client client;
-    private final Function<SourceAccess, Map<String, String>> startingSettings;
+    private final BiFunction<SourceAccess, String, Map<String, String>> startingSettings;
     private final Predicate<Attributes> isAwaited;
     private Attributes followed = Attributes.NONE;
     private SourceAccess access = SourceAccess.NONE;
@@ -71,7 +71,7 @@ final class SessionConventions {
     SessionConventions(
             Client client,
             Predicate<Attributes> isAwaited,
-            Function<SourceAccess, Map<String, String>> startingSettings) {
+            BiFunction<SourceAccess, String, Map<String, String>> startingSettings) {
         this.startingSettings = startingSettings;
         this.client = client;
         this.isAwaited = isAwaited;
@@ -92,7 +92,7 @@ final class SessionConventions {
             role = client.user().equals(ClusterConfig.OWNER) ? defaults.owner() : client.user();
             if (!begun || overrides == null) {
                 overrides = new HashMap<>(defaults.overridesFor(role));
-                overrides.putAll(startingSettings.apply(newest));
+                overrides.putAll(startingSettings.apply(newest, role));
                 generation++;
             }
             client.settings().inherit(defaults.server(), overrides, SourceZones.of(database));

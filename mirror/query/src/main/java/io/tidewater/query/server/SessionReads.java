@@ -136,6 +136,17 @@ final class SessionReads {
         }
     }
 
+    /** Runs some work as a further part of an earlier read. */
+    <T> T again(Snapshot snapshot, long sinceNanos, Supplier<T> work) {
+        Pinned before = pinned;
+        pinned = before != null ? before : new Pinned(snapshot, sinceNanos, ownWrite(), wishes().asOf);
+        try {
+            return work.get();
+        } finally {
+            pinned = before;
+        }
+    }
+
     /** The position of the last read, or nothing before the first. */
     String lastPosition() {
         return lastPosition < 0 ? "" : Long.toString(lastPosition);
@@ -220,8 +231,16 @@ final class SessionReads {
         return movesLeft > 0;
     }
 
-    void report(long position) {
+    private void report(long position) {
+        lastPosition = position;
         client.reportParameter(POSITION, Long.toString(position));
+    }
+
+    /** For more rows of an earlier read. */
+    void reportAgain(long position) {
+        if (position != lastPosition) {
+            report(position);
+        }
     }
 
     private record Outcome<T>(

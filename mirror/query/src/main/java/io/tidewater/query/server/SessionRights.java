@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.tidewater.base.Environment;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.RoleIdentity;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
@@ -37,7 +38,9 @@ final class SessionRights {
 
     private static final Duration POLL = Duration.ofMillis(20);
 
-    private static final Set<String> TIME_OUTS = Set.of("statement_timeout", "idle_in_transaction_session_timeout");
+    /** A role is checked apart, a client's encoding is settled at its login, and only a grant here says who may write own views. */
+    private static final Set<String> NOT_INHERITED =
+            Set.of(SessionSettings.ROLE, "client_encoding", "default_transaction_read_only");
 
     /** Sessions with equal rights hold one object, so a plan that has accepted it need not check it again. */
     private static final Interner<Rights> INTERNED = Interners.newWeakInterner();
@@ -143,16 +146,29 @@ final class SessionRights {
         var _ = patiently(() -> access(Optional.empty()).map(access -> ownRights(grants.get(), access)));
     }
 
-    /** What the source gives this user's sessions: a role, time-outs, and the application's own settings, which policies may read. */
-    Map<String, String> startingSettings(SourceAccess access) {
-        Map<String, String> starting = new HashMap<>();
-        Rights.of(client.user(), grants.get(), access).role().ifPresent(own -> {
-            starting.putAll(Maps.filterKeys(
-                    access.settingsOf(own.role()), name -> TIME_OUTS.contains(name) || SessionSettings.isCustom(name)));
-            if (!own.startsAs().equals(own)) {
-                starting.put(SessionSettings.ROLE, own.startsAs().role().name());
-            }
-        });
+    /**
+     * What the source gives this user's sessions, beside the conventions. The owner gets only the application's own settings.
+     *
+     * @param name that of the role whose defaults the user has
+     */
+    Map<String, String> startingSettings(SourceAccess access, String name) {
+        RoleRights own = Rights.of(client.user(), grants.get(), access).role().orElse(null);
+        if (own == null) {
+            return Maps.filterKeys(
+                    access.role(name)
+                            .filter(_ -> grants.get().owner())
+                            .map(it -> access.settingsOf(it.role()))
+                            .orElse(Map.of()),
+                    SessionSettings::isCustom);
+        }
+        Map<String, String> starting = new HashMap<>(access.settingsOf(own.role()));
+        starting.keySet()
+                .removeIf(key -> NOT_INHERITED.contains(key)
+                        || key.startsWith("tidewater.")
+                        || Convention.of(key).isPresent());
+        if (!own.startsAs().equals(own)) {
+            starting.put(SessionSettings.ROLE, own.startsAs().role().name());
+        }
         return starting;
     }
 

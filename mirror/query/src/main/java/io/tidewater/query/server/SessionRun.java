@@ -13,6 +13,7 @@ import io.tidewater.query.server.Translations.Translated;
 record SessionRun(
         BoundQuery query,
         SettingChanges changes,
+        SettingsRead settingsRead,
         Translated translated,
         Meaning meaning,
         String database,

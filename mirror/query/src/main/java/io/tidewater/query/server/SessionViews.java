@@ -130,6 +130,10 @@ final class SessionViews {
         return () -> pending = saved;
     }
 
+    boolean haveChanged() {
+        return pending != null;
+    }
+
     void commit() {
         Pending changes = pending;
         if (changes == null) {

@@ -119,7 +119,7 @@ final class SettingCalls implements Statement {
                         case Call.SetConfig call -> set(call, parameters);
                         case Call.CurrentSetting(String name, boolean missingOk) -> {
                             settleDefaults.run();
-                            yield missingOk ? settings.find(name).orElse(null) : settings.get(name);
+                            yield settings.known(name, missingOk);
                         }
                     });
         }
@@ -138,7 +138,7 @@ final class SettingCalls implements Statement {
             settleDefaults.run();
         }
         settings.set(name, value, "t".equals(call.local.apply(parameters)));
-        return settings.get(name);
+        return settings.known(name);
     }
 
     /** Each method gives nothing if the text has another form. */

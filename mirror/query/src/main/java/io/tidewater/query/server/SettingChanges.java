@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SessionSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +23,15 @@ final class SettingChanges {
 
     /** Returns the value that the setting will have. */
     String add(String name, @Nullable String value, boolean local) {
+        if (settings.isDerived(name)) {
+            throw PgException.unsupported("changing %s in this statement".formatted(name))
+                    .withHint("Use SET.");
+        }
         changes.add(new Change(name, value, local));
-        return asIfApplied(() -> settings.get(name));
+        return asIfApplied(() -> settings.known(name));
     }
 
-    String asIfApplied(Supplier<String> reader) {
+    <T> T asIfApplied(Supplier<T> reader) {
         if (changes.isEmpty()) {
             return reader.get();
         }

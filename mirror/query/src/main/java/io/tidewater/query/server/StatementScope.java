@@ -6,7 +6,6 @@ import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSignal;
-import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.CatalogRows;
@@ -26,6 +25,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -45,6 +45,7 @@ final class StatementScope implements RunScope {
     private final SessionReads reads;
     private final Map<Relation.Table, SystemRows> tables = new HashMap<>();
     private final SettingChanges changes;
+    private final SettingsRead settingsRead;
     private @Nullable Snapshot snapshot;
     private List<Integer> reachedPids = List.of();
 
@@ -67,6 +68,7 @@ final class StatementScope implements RunScope {
         this.snapshot = snapshot;
         this.reads = reads;
         changes = new SettingChanges(client.settings());
+        settingsRead = new SettingsRead(client.settings());
     }
 
     void noteReached(List<Integer> pids) {
@@ -75,6 +77,10 @@ final class StatementScope implements RunScope {
 
     SettingChanges changes() {
         return changes;
+    }
+
+    SettingsRead settingsRead() {
+        return settingsRead;
     }
 
     @Override
@@ -208,7 +214,8 @@ final class StatementScope implements RunScope {
                                 ? allSearched()
                                 : existing(searchPath().schemas()));
             case "pg_my_temp_schema" -> temporaries.isEmpty() ? 0L : CatalogRows.schemaOid(TemporaryRelation.SCHEMA);
-            case "current_setting" -> setting(arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)));
+            case "current_setting" ->
+                setting(arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)), arguments.size() > 2);
             case "set_config" ->
                 changes.add(
                         arguments.getFirst(),
@@ -236,22 +243,22 @@ final class StatementScope implements RunScope {
     }
 
     private String currentUser() {
+        settingsRead.note(SessionSettings.ROLE);
         String role = changes.asIfApplied(client.settings()::role);
         return role.equals(SessionSettings.NO_ROLE) ? client.user() : role;
     }
 
-    private @Nullable String setting(String name, boolean missingOk) {
+    private @Nullable String setting(String name, boolean missingOk, boolean ofSource) {
         if (name.equalsIgnoreCase(SessionReads.POSITION)) {
             return Long.toString(snapshot().position().value());
         }
-        try {
-            return changes.asIfApplied(() -> client.show(name));
-        } catch (PgException e) {
-            if (missingOk) {
-                return null;
-            }
-            throw e;
-        }
+        settingsRead.note(name);
+        return changes.asIfApplied(() -> Optional.ofNullable(
+                        ofSource
+                                ? new SourceSettings(settings(), rights, searchPath(), namespace.server())
+                                        .known(name, missingOk)
+                                : settings().known(name, missingOk)))
+                .orElse(null);
     }
 
     private String sleep(double seconds) {

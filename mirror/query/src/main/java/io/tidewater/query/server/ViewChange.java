@@ -189,7 +189,7 @@ final class ViewChange {
 
     private String currentSchema() {
         return path.schemas().stream()
-                .filter(schema -> namespace.hasSchema(schema, path))
+                .filter(schema -> schema.equals(SearchPath.TEMPORARY) || namespace.hasSchema(schema, path))
                 .findFirst()
                 .orElseThrow(() ->
                         new PgException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));

@@ -497,11 +497,11 @@ public final class RelationNamespace {
 
     /** The first schema on the path that has a type of this name, which may be that of a relation's rows. */
     Optional<String> schemaOfType(String name, SearchPath path) {
-        return Stream.concat(path.withImplicit().stream(), path.closed())
-                .filter(schema -> (schema.equals(SystemSchema.PG_CATALOG)
+        return path.firstWith(
+                name,
+                schema -> (schema.equals(SystemSchema.PG_CATALOG)
                                 && SqlTypes.find(TypeName.of(name, List.of())).isPresent())
-                        || hasName(new QualifiedName(schema, name)))
-                .findFirst();
+                        || hasName(new QualifiedName(schema, name)));
     }
 
     private boolean hasName(QualifiedName name) {
@@ -530,14 +530,12 @@ public final class RelationNamespace {
 
     /** The first schema on the path that has a relation of this name. */
     public Optional<String> schemaOf(String name, SearchPath path) {
-        return Stream.concat(path.withImplicit().stream(), path.closed())
-                .filter(schema -> {
-                    var qualified = new QualifiedName(schema, name);
-                    return isAtSource(schema, name)
-                            || own.hasView(schema, name)
-                            || (showsSystemSchema(schema, path) && system(qualified) != null);
-                })
-                .findFirst();
+        return path.firstWith(name, schema -> {
+            var qualified = new QualifiedName(schema, name);
+            return isAtSource(schema, name)
+                    || own.hasView(schema, name)
+                    || (showsSystemSchema(schema, path) && system(qualified) != null);
+        });
     }
 
     /** Whether a schema on the path exists. */

@@ -2,38 +2,60 @@ package io.tidewater.query.system;
 
 import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.settings.SettingValues;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The schemas in which a bare name is looked for.
  *
  * @param named as the setting has them
+ * @param temporaries the relations in {@link #TEMPORARY}. A path that has any serves only to learn whether a statement finds one.
  */
-public record SearchPath(List<String> named, SourceRole role) {
+public record SearchPath(List<String> named, SourceRole role, Set<String> temporaries) {
+    /** A name has turned out to mean a temporary relation, or the type of its rows. */
+    public static final class TemporaryFound extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private TemporaryFound() {
+            super(null, null, false, false);
+        }
+    }
+
+    public static final String TEMPORARY = "pg_temp";
     public static final SearchPath EMPTY = new SearchPath(List.of(), new SourceRole("", Set.of()));
     static final String USER = "$user";
 
-    private static final Pattern ITEM = Pattern.compile("\"(?:[^\"]|\"\")++\"|\"\"|[^,\\s]+");
+    public SearchPath(List<String> named, SourceRole role) {
+        this(named, role, Set.of());
+    }
 
-    /** Reads the {@code search_path} setting. Its items are not SQL: without quotes, one may hold any punctuation. */
+    public SearchPath with(Set<String> temporaryNames) {
+        return new SearchPath(named, role, temporaryNames);
+    }
+
+    /**
+     * The first schema that has a relation or type of this name. The temporary one comes first, unless the path gives it another place.
+     *
+     * @throws TemporaryFound if it is that one
+     */
+    Optional<String> firstWith(String name, Predicate<String> hasIt) {
+        List<String> searched = Stream.concat(withImplicit().stream(), closed()).toList();
+        Optional<String> first = searched.stream().filter(hasIt).findFirst();
+        if (temporaries.contains(name)
+                && searched.indexOf(TEMPORARY) < first.map(searched::indexOf).orElse(searched.size())) {
+            throw new TemporaryFound();
+        }
+        return first;
+    }
+
     public static SearchPath parse(String setting, SourceRole role, NameRules names) {
-        return new SearchPath(
-                ITEM.matcher(setting)
-                        .results()
-                        .map(item -> item.group().matches("\".*\"")
-                                ? names.read(
-                                        item.group()
-                                                .substring(1, item.group().length() - 1)
-                                                .replace("\"\"", "\""),
-                                        true)
-                                : names.read(item.group(), false))
-                        .toList(),
-                role);
+        return new SearchPath(SettingValues.parseNames(setting, names), role);
     }
 
     boolean isUnknown() {

@@ -13,11 +13,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** A session with no connection, which runs a peer's queries as their user and drops the answers. */
 final class Rehearser implements Client, AutoCloseable {
-    private static final TransactionMode MODE = new TransactionMode(TransactionMode.Isolation.READ_COMMITTED, true);
-
     /** No connection has it. */
     private static final int PROCESS_ID = 0;
 
@@ -37,7 +36,7 @@ final class Rehearser implements Client, AutoCloseable {
     }
 
     void run(Sample sample) {
-        session.begin(MODE);
+        session.begin(TransactionMode.Isolation.READ_COMMITTED);
         try {
             sample.tenant().forEach((name, value) -> settings.set(name, value, true));
             Statement statement = session.prepare(
@@ -83,9 +82,17 @@ final class Rehearser implements Client, AutoCloseable {
     }
 
     @Override
-    public String show(String name) {
-        return settings.get(name);
+    public boolean isReadOnly() {
+        return true;
     }
+
+    @Override
+    public boolean hasPortal(String name) {
+        return false;
+    }
+
+    @Override
+    public void closePortals(Predicate<String> named) {}
 
     @Override
     public boolean inTransactionBlock() {

@@ -119,7 +119,7 @@ class RehearserTest {
                 }
 
                 @Override
-                public void begin(TransactionMode mode) {}
+                public void begin(TransactionMode.Isolation isolation) {}
 
                 @Override
                 public void commit() {}

@@ -160,10 +160,13 @@ public final class SourceAccess {
 
     /** The settings that a session of the role starts with, over the server's. */
     public Map<String, String> settingsOf(Role role) {
-        Map<String, String> all = new HashMap<>();
-        parse(SETTINGS, Settings.class).ifPresent(database -> all.putAll(database.values()));
+        Map<String, String> all = new HashMap<>(settingsOfDatabase());
         all.putAll(role.settings());
         return all;
+    }
+
+    public Map<String, String> settingsOfDatabase() {
+        return parse(SETTINGS, Settings.class).map(Settings::values).orElse(Map.of());
     }
 
     public Collection<Role> roles() {

@@ -157,11 +157,17 @@ final class Binder {
         Operand operand = bind(cast.operand(), type.base(), scope);
         PgType from = operand.type().base();
         // An explicit cast to a short string would cut the value where an assignment fails.
-        if ((type.base().isString() && type.hasModifier())
+        if (isCutShort(type.base())
+                || (type.base().isString() && type.hasModifier())
                 || !(from.isString() || Codecs.isAssignable(from, type.base()))) {
             throw PgException.unsupported("a cast from " + from.sqlName() + " to " + type);
         }
         return convert(cast.operand(), operand, type);
+    }
+
+    /** PostgreSQL keeps only the first bytes of such a value. */
+    private static boolean isCutShort(PgType type) {
+        return type.isArray() ? isCutShort(type.element()) : type == PgType.NAME || type == PgType.CHAR;
     }
 
     private Operand arithmetic(Expression.Arithmetic arithmetic, Scope scope) {
@@ -226,6 +232,10 @@ final class Binder {
         }
         if (parameterTypes.get(index) == PgType.UNKNOWN) {
             parameterTypes.set(index, hint);
+        }
+        if (isCutShort(parameterTypes.get(index))) {
+            throw PgException.unsupported(
+                    "a parameter of type " + parameterTypes.get(index).sqlName());
         }
         return parameterTypes.get(index);
     }

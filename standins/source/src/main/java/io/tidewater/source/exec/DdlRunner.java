@@ -2,6 +2,7 @@ package io.tidewater.source.exec;
 
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.source.commitlog.Change.Action;
@@ -218,6 +219,10 @@ final class DdlRunner {
         }
         if (!isConstant(definition.defaultValue())) {
             throw PgException.unsupported("a default that is not a constant");
+        } else if (followsTimeZone(
+                definition.defaultValue(), PgTypes.of(plain.type()).base())) {
+            throw PgException.unsupported("a default that depends on the time zone of whoever inserts")
+                    .withHint("Write it as a literal of the column's own type.");
         }
         Value value = new Binder(List.of(), "", List.of())
                 .assigned(definition.defaultValue(), plain, Binder.Scope.NO_ROW)
@@ -249,6 +254,19 @@ final class DdlRunner {
     private static boolean isConstant(Expression expression) {
         return expression instanceof Expression.Literal
                 || (expression instanceof Expression.Cast cast && isConstant(cast.operand()));
+    }
+
+    /** PostgreSQL reads a quoted literal once, but converts between types at each use. */
+    private static boolean followsTimeZone(Expression constant, PgType target) {
+        if (!(constant instanceof Expression.Cast cast)) {
+            return false;
+        }
+        PgType type = cast.type().base();
+        return (type != target && (isZoned(type) || isZoned(target))) || followsTimeZone(cast.operand(), type);
+    }
+
+    private static boolean isZoned(PgType type) {
+        return type == PgType.TIMESTAMPTZ || type == PgType.TIMESTAMPTZ_ARRAY;
     }
 
     private static void requireFreeName(List<Column> columns, String name) {

@@ -24,12 +24,14 @@ final class RowStatement implements Statement {
     private final Plans plans;
     private final String sql;
     private final List<PgType> parameterTypes;
+    private final boolean isSelect;
     private List<Field> fields;
     private Supplier<Plans.@Nullable Bound> kept;
 
     RowStatement(SourceSession session, Plans plans, String sql, Command.OnRows command, List<PgType> declaredTypes) {
         this.session = session;
         this.plans = plans;
+        isSelect = command instanceof Command.Select;
         String name = command.table().name();
         Plans.Bound bound =
                 plans.bind(sql, command, declaredTypes, session.findTable(name).orElseThrow(() -> noSuchTable(name)));
@@ -53,6 +55,11 @@ final class RowStatement implements Statement {
     }
 
     @Override
+    public boolean startsWhenBound() {
+        return isSelect;
+    }
+
+    @Override
     public List<PgType> parameterTypes() {
         return parameterTypes;
     }
@@ -66,6 +73,7 @@ final class RowStatement implements Statement {
     public Result execute(Values parameters) {
         Plans.Bound bound = kept.get();
         Command.OnRows command = bound != null ? bound.command() : (Command.OnRows) plans.parse(sql, parameterTypes);
+        session.checkSearchPath(sql, command);
         boolean writes = !(command instanceof Command.Select || command instanceof Command.CopyTo);
         Execution run = session.execution(parameters, writes);
         String name = command.table().name();

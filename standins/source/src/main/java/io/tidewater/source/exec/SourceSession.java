@@ -2,6 +2,8 @@ package io.tidewater.source.exec;
 
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.NameRules;
+import io.tidewater.pgsql.settings.SettingValues;
 import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ public final class SourceSession implements Session {
     private static final String NAME_OR_TYPE_ERRORS = "42";
     private static final String COMMIT_POSITION = "tidewater.commit_position";
 
+    private static final Set<String> SCHEMAS = Set.of("public", "pg_catalog", "pg_temp", "information_schema");
     private static final int COPIES_OF_A_READ_ROW = 4;
 
     /** The node, as its sessions see it. */
@@ -54,18 +58,21 @@ public final class SourceSession implements Session {
     private final ValueReader values;
     private Instant messageAt = Instant.EPOCH;
     private Instant transactionAt = Instant.EPOCH;
-    private boolean readOnly;
     private @Nullable Transaction transaction;
     /** What {@code tidewater_snapshot()} took, until the transaction ends. */
     private @Nullable View snapshot;
 
     private long commitPosition;
 
+    /** The last search path that was seen to lead to {@code public}. */
+    private String soundPath = "public";
+
     public SourceSession(Client client, Host host, Plans plans) {
         this.plans = plans;
         this.client = client;
         this.host = host;
         values = new ValueReader(bytes -> client.needMemory((long) COPIES_OF_A_READ_ROW * bytes));
+        client.settings().derive(COMMIT_POSITION, () -> Long.toString(commitPosition));
     }
 
     @Override
@@ -73,10 +80,10 @@ public final class SourceSession implements Session {
         return DriverQueries.prepare(sql, client, this).orElseGet(() -> switch (plans.parse(sql, declaredTypes)) {
             case Command.OnRows command -> onCatalog(() -> new RowStatement(this, plans, sql, command, declaredTypes));
             case Command.Ddl ddl ->
-                new Plain(
-                        declaredTypes,
-                        List.of(),
-                        parameters -> onCatalog(() -> new DdlRunner(execution(parameters, true), client).run(ddl)));
+                new Plain(declaredTypes, List.of(), parameters -> {
+                    checkSearchPath(sql, ddl);
+                    return onCatalog(() -> new DdlRunner(execution(parameters, true), client).run(ddl));
+                });
             case Command.TakeSnapshot _ ->
                 new Plain(declaredTypes, List.of(Field.of("tidewater_snapshot", PgType.INT8)), _ -> snapshotPosition());
             case Command.ReadDigests(List<TableRange> ranges) ->
@@ -113,12 +120,11 @@ public final class SourceSession implements Session {
     }
 
     @Override
-    public void begin(TransactionMode mode) {
-        if (mode.isolation().keepsSnapshot()) {
-            throw PgException.unsupported("isolation level " + mode.isolation().sqlName())
+    public void begin(TransactionMode.Isolation isolation) {
+        if (isolation.keepsSnapshot()) {
+            throw PgException.unsupported("isolation level " + isolation.sqlName())
                     .withHint("The source runs at READ COMMITTED.");
         }
-        readOnly = mode.readOnly();
     }
 
     @Override
@@ -142,11 +148,6 @@ public final class SourceSession implements Session {
         return host.isStandby();
     }
 
-    @Override
-    public @Nullable String show(String name) {
-        return COMMIT_POSITION.equalsIgnoreCase(name) ? Long.toString(commitPosition) : null;
-    }
-
     /** That a table or column is missing, or exists, is an answer too, which a deposed leader must not give. */
     <T> T onCatalog(Supplier<T> work) {
         try {
@@ -156,6 +157,24 @@ public final class SourceSession implements Session {
                 (transaction == null ? host.transactionManager() : transaction.transactionManager()).confirmLead();
             }
             throw e;
+        }
+    }
+
+    /** All tables are in {@code public}, so a bare name may mean nothing else. Schemas that do not exist are passed over. */
+    void checkSearchPath(String sql, Command command) {
+        String path = client.settings().get("search_path");
+        if (path.equals(soundPath)) {
+            return;
+        }
+        int place = SettingValues.parseNames(path, NameRules.UTF8).stream()
+                .filter(SCHEMAS::contains)
+                .toList()
+                .indexOf("public");
+        if (place == 0) {
+            soundPath = path;
+        } else if ((place < 0 || command instanceof Command.CreateTable) && Parser.usesSearchPath(sql)) {
+            throw PgException.unsupported("a table's name without its schema under the search_path " + path)
+                    .withHint("The source's tables are all in public.");
         }
     }
 
@@ -171,7 +190,7 @@ public final class SourceSession implements Session {
     }
 
     Execution execution(Values parameters, boolean writes) {
-        if (writes && readOnly) {
+        if (writes && client.isReadOnly()) {
             throw new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
         }
         return new Execution(transaction(), transactionAt, parameters, client, host.maxRowBytes());

@@ -16,17 +16,19 @@ import java.util.stream.Stream;
 final class DdlParser {
     private final TokenCursor tokens;
     private final ExpressionParser expressions;
+    private final TableNames tables;
     private List<String> key = List.of();
 
-    DdlParser(TokenCursor tokens, ExpressionParser expressions) {
+    DdlParser(TokenCursor tokens, ExpressionParser expressions, TableNames tables) {
         this.tokens = tokens;
         this.expressions = expressions;
+        this.tables = tables;
     }
 
     Command create() {
         expectTable("CREATE");
         boolean ifNotExists = tokens.acceptKeywords("if", "not", "exists");
-        String name = Syntax.tableName(tokens);
+        String name = tables.next();
         Syntax.expectSymbol(tokens, "(", "in CREATE TABLE");
         List<ColumnDefinition> columns = new ArrayList<>();
         while (!tokens.peekSymbol(")")) {
@@ -61,7 +63,7 @@ final class DdlParser {
     Command alter() {
         expectTable("ALTER");
         boolean ifExists = tokens.acceptKeywords("if", "exists");
-        String name = Syntax.tableName(tokens);
+        String name = tables.next();
         List<Alteration> alterations =
                 tokens.acceptKeyword("rename") ? List.of(rename()) : tokens.commaSeparated(this::alteration);
         if (!key.isEmpty()) {
@@ -144,7 +146,7 @@ final class DdlParser {
     }
 
     private List<String> tableNames() {
-        List<String> names = tokens.commaSeparated(() -> Syntax.tableName(tokens));
+        List<String> names = tokens.commaSeparated(tables::next);
         // There are no sequences to restart.
         if (!tokens.acceptKeywords("restart", "identity")) {
             tokens.acceptKeywords("continue", "identity");

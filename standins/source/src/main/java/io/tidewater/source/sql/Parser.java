@@ -23,10 +23,12 @@ public final class Parser {
 
     private final TokenCursor tokens;
     private final ExpressionParser expressions;
+    private final TableNames tables;
 
     private Parser(String sql) {
         tokens = TokenCursor.of(sql);
         expressions = new ExpressionParser(tokens);
+        tables = new TableNames(tokens);
     }
 
     /** @throws PgException 0A000 for what only PostgreSQL has, 42601 for what is not SQL */
@@ -34,10 +36,17 @@ public final class Parser {
         return new Parser(sql).statement();
     }
 
+    /** Whether the statement names a table without its schema. */
+    public static boolean usesSearchPath(String sql) {
+        var parser = new Parser(sql);
+        var _ = parser.statement();
+        return parser.tables.anyBare();
+    }
+
     private Command statement() {
         Token first = tokens.next();
         String verb = first.kind() == Token.Kind.WORD ? first.text() : "";
-        DdlParser ddl = new DdlParser(tokens, expressions);
+        DdlParser ddl = new DdlParser(tokens, expressions, tables);
         Command command = switch (verb) {
             case "insert" -> insert();
             case "update" -> update();
@@ -63,7 +72,7 @@ public final class Parser {
 
     private Command insert() {
         tokens.expectKeyword("into");
-        String name = Syntax.tableName(tokens);
+        String name = tables.next();
         TableName table = new TableName(name, tokens.acceptKeyword("as") ? tokens.expectName() : name);
         if (tokens.peekKeyword("select") || tokens.peek(1).isKeyword("select")) {
             throw tokens.unsupported("INSERT ... SELECT");
@@ -205,12 +214,12 @@ public final class Parser {
             Syntax.expectSymbol(tokens, ")", "in SELECT");
             return copyTo(select);
         }
-        String name = Syntax.tableName(tokens);
+        String name = tables.next();
         TableName table = new TableName(name, name);
         List<String> columns = Syntax.optionalColumnList(tokens);
         if (tokens.acceptKeyword("from")) {
             expectStream("stdin");
-            return new Command.CopyFrom(table, columns, CopyOptions.parse(tokens));
+            return new Command.CopyFrom(table, columns, CopyOptions.parse(tokens, CopyOptions.Direction.IN));
         }
         List<Item> items = columns.isEmpty()
                 ? List.of(star())
@@ -223,7 +232,7 @@ public final class Parser {
     private Command copyTo(Command.Select select) {
         tokens.expectKeyword("to");
         expectStream("stdout");
-        return new Command.CopyTo(select, CopyOptions.parse(tokens));
+        return new Command.CopyTo(select, CopyOptions.parse(tokens, CopyOptions.Direction.OUT));
     }
 
     private void expectStream(String stream) {
@@ -236,7 +245,7 @@ public final class Parser {
     }
 
     private TableName aliasedTable() {
-        String name = Syntax.tableName(tokens);
+        String name = tables.next();
         boolean aliased = tokens.acceptKeyword("as") || (tokens.peekName() && !tokens.peekKeyword("set"));
         return new TableName(name, aliased ? tokens.expectName() : name);
     }

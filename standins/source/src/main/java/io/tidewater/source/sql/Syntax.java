@@ -35,18 +35,6 @@ final class Syntax {
         }
     }
 
-    static String tableName(TokenCursor tokens) {
-        tokens.acceptKeyword("only");
-        String name = tokens.expectName();
-        if (!tokens.acceptSymbol(".")) {
-            return name;
-        }
-        if (!name.equals("public")) {
-            throw PgException.unsupported("schema \"" + name + "\"").withHint("The source's tables are all in public.");
-        }
-        return tokens.expectIdentifier();
-    }
-
     static List<String> optionalColumnList(TokenCursor tokens) {
         return tokens.peekSymbol("(") ? tokens.parenthesized(tokens::expectName) : List.of();
     }

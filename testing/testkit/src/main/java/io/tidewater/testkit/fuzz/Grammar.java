@@ -21,6 +21,7 @@ final class Grammar {
 
     private Grammar() {
         read("query");
+        read("sessions");
     }
 
     /** The forms that use up no depth. */
