@@ -16,6 +16,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
@@ -246,7 +247,7 @@ final class RelationDeclarations {
                         column.id(),
                         column.name(),
                         column.declared(),
-                        column.declared().modifier(),
+                        modifier(table, column.name(), column.declared()),
                         column.collation())));
         for (Relation.Computed column : catalog().computedColumns(table)) {
             all.removeIf(stored -> stored.name.equals(column.name()));
@@ -254,11 +255,20 @@ final class RelationDeclarations {
                     column.id(),
                     column.name(),
                     column.type(),
-                    column.type().modifier(),
+                    modifier(table, column.name(), column.type()),
                     column.type().defaultCollation()));
             all.sort(Comparator.comparingInt(any -> Column.place(any.id)));
         }
         return all;
+    }
+
+    /** As the source declared it. The dialect's types keep only the modifiers that its queries need. */
+    private int modifier(Relation.Table table, String column, SqlType type) {
+        return catalog()
+                .origin(table, column)
+                .map(Field.Origin::modifier)
+                .filter(modifier -> modifier >= 0)
+                .orElse(type.modifier());
     }
 
     private boolean mayHaveOwnCollation(Relation relation) {
