@@ -70,13 +70,35 @@ public final class PostgresMirror {
 
     /** Checks the database of a mirror that exists, and sets it up again. Capture is restarted if its choice differs. */
     public static void reinstall(LocalCluster cluster) {
+        reinstall(cluster, link -> {
+            if (Trace.overrule(link)) {
+                System.out.println(
+                        "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
+            }
+        });
+    }
+
+    /** Gives the database the file's choice of tables and columns, for a command that starts no capture to do that. */
+    public static void recordChoice(LocalCluster cluster) {
+        ClusterConfig config = cluster.config();
+        if (ask(config, link -> Installation.exists(link) && hasOtherChoice(link, config))
+                .orElseGet(() -> Exclusions.areSet(config))) {
+            reinstall(cluster, _ -> {});
+        }
+    }
+
+    private static boolean hasOtherChoice(SourceConnection link, ClusterConfig config) {
+        return Exclusions.awaitRestart(link, config)
+                || !ChoiceHistory.inDatabase(link).present().equals(Exclusions.choice(config));
+    }
+
+    private static void reinstall(LocalCluster cluster, Consumer<SourceConnection> afterwards) {
         ClusterConfig config = cluster.config();
         show(config, Readiness.checkAgain(config));
         boolean changed;
         try (SourceConnection link = Primaries.sole(config).connect()) {
             requireIncludedTables(link, config);
-            changed = Exclusions.awaitRestart(link, config)
-                    || !ChoiceHistory.inDatabase(link).present().equals(Exclusions.choice(config));
+            changed = hasOtherChoice(link, config);
             List<String> outdated = changed ? runningCapture(cluster) : List.of();
             if (!outdated.isEmpty() && Installation.exists(link)) {
                 // No node is stopped that would then refuse to start with the file's exclusions.
@@ -84,10 +106,7 @@ public final class PostgresMirror {
             }
             new CaptureRestart(cluster, outdated).around(() -> {
                 new PartingRecord(cluster.dir()).install(link, config);
-                if (Trace.overrule(link)) {
-                    System.out.println(
-                            "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
-                }
+                afterwards.accept(link);
             });
         }
         if (Exclusions.areSet(config)) {

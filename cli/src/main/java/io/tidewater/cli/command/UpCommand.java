@@ -50,6 +50,9 @@ public final class UpCommand implements Runnable {
         }
         Preflight.requireOwnStore(cluster.config());
         if (noStart) {
+            if (PostgresMirror.isUsedBy(cluster.config())) {
+                PostgresMirror.recordChoice(cluster);
+            }
             showHowToDeploy(cluster);
             return;
         }

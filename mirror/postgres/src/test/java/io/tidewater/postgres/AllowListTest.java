@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.PartingRecord;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -94,6 +98,74 @@ class AllowListTest extends OnEachVersion {
                 "ALTER TABLE users ALTER email /* it's wider */ TYPE varchar USING -- for now; see above\n password",
                 "ALTER TABLE users ALTER note TYPE varchar USING note || ';' || password");
         assertThat(rig.contents()).isEqualTo(Map.of("users", ID));
+    }
+
+    @Test
+    void noWayOfWritingAnExpressionHidesThatItReadsAnExcludedColumn() {
+        List<String> changes =
+                new ArrayList<>(List.of("ALTER TABLE # ALTER email TYPE text USING email || password, DROP password"));
+        for (String text : List.of("$$;$$", "$a$;'$a$", "E'\\';'", "'' /* /* */ ; */", "';--'", "\"a;b\"")) {
+            changes.add("ALTER TABLE # ALTER email TYPE text USING email || %s || password".formatted(text));
+        }
+        Map<String, String> byTable = Maps.uniqueIndex(changes, change -> "t" + changes.indexOf(change));
+        byTable.keySet()
+                .forEach(table ->
+                        rig.sql("CREATE TABLE %s AS SELECT '1' AS \"a;b\", 'a@x' AS email, 'hidden' AS password"
+                                .formatted(table)));
+        rig.set("source.exclude_columns", "password");
+        rig.start();
+
+        byTable.forEach((table, change) -> rig.sql(change.replace("#", table)));
+
+        assertThat(rig.contents()).isEqualTo(Maps.transformValues(byTable, _ -> ID));
+    }
+
+    @Test
+    void aNewExpressionForAGeneratedColumnIsJudgedLikeAChangeOfType() {
+        assumeThat(version).isEqualTo(18);
+        excludeKeysAndPasswords();
+        rig.set("source.exclude_columns", "password");
+        rig.sql("""
+                CREATE FUNCTION key_of(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT key FROM public.keys WHERE id = $1';
+                ALTER TABLE users ADD g text GENERATED ALWAYS AS (email) STORED, ADD sound int GENERATED ALWAYS AS (id) STORED;
+                CREATE TABLE parted (id int, password text, g text GENERATED ALWAYS AS ('') STORED) PARTITION BY LIST (id)""");
+        rig.start();
+
+        rig.sql(
+                "ALTER TABLE users ALTER g SET EXPRESSION AS (key_of(id))",
+                "ALTER TABLE users ALTER sound SET EXPRESSION AS (id + 1)",
+                "CREATE TABLE part PARTITION OF parted (g GENERATED ALWAYS AS (password) STORED) DEFAULT",
+                "INSERT INTO parted VALUES (1, 'hidden')");
+
+        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|a@x|2"), "parted", ID));
+    }
+
+    @Test
+    void exclusionsReachTheNamesAndBoundsOfPartitions() {
+        rig.sql("""
+                CREATE SCHEMA private; CREATE TABLE private.keys (id int);
+                CREATE TABLE early (id int) PARTITION BY LIST (id); CREATE TABLE private.early PARTITION OF early DEFAULT;
+                CREATE TABLE late (id int) PARTITION BY LIST (id);
+                CREATE TABLE calls (id int, password text) PARTITION BY LIST (password);
+                CREATE TABLE calls_1 PARTITION OF calls FOR VALUES IN ('sesame'); CREATE TABLE calls_0 PARTITION OF calls DEFAULT;
+                INSERT INTO calls VALUES (1, 'other'), (2, 'sesame')""");
+        rig.set("source.exclude_tables", "private.*");
+        rig.set("source.exclude_columns", "password");
+        rig.start();
+        rig.sql("CREATE TABLE private.late PARTITION OF late DEFAULT; INSERT INTO late VALUES (1)");
+
+        assertThat(rig.contents()).isEqualTo(Map.of("calls", List.of("1", "2")));
+        String catalog = Bookmark.of(
+                        Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())
+                .catalog();
+        assertThat(new CatalogStore(Environment.SYSTEM, rig.store)
+                        .load(catalog)
+                        .orElseThrow()
+                        .toString())
+                .contains("calls_1")
+                .doesNotContain("sesame");
+        rig.sql("DROP TABLE calls_1");
+        assertThat(rig.contents()).isEqualTo(Map.of("calls", ID));
     }
 
     @Test

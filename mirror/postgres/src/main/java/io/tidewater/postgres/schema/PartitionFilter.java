@@ -230,6 +230,9 @@ public final class PartitionFilter {
     }
 
     private static List<String> words(SourcePartition partition, String after) {
+        if (partition.bound().isEmpty()) {
+            throw new Unknowable();
+        }
         return WORD.matcher(partition.bound().substring(after.length()))
                 .results()
                 .map(MatchResult::group)

@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param columns the numbers of the columns that its parent is partitioned by, with zero for what is no plain one. Version
  *     0.3.0 gave a single number.
- * @param bound as PostgreSQL prints it, such as {@code FOR VALUES FROM (1) TO (9)} or {@code DEFAULT}
+ * @param bound as PostgreSQL prints it, such as {@code FOR VALUES FROM (1) TO (9)} or {@code DEFAULT}. It is empty if it may hold excluded values.
  * @param heading absent up to version 0.4.0
  */
 public record SourcePartition(

@@ -214,7 +214,9 @@ SET
   enable_mergejoin = off
 SET
   jit = off AS $$
-DECLARE named oid[];
+DECLARE
+  named oid[];
+  dropped text[];
 BEGIN
   IF @mirror@.is_own_ddl() THEN
     RETURN;
@@ -263,8 +265,11 @@ BEGIN
     PERFORM @mirror@.announce_view(oid, 'kept') FROM pg_class WHERE oid = ANY (named) AND relkind = 'v' AND tag <> 'ALTER TYPE';
   ELSE
     IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'identity' THEN PERFORM @mirror@.cede_full_identity(statement); END IF;
-    IF tag = 'ALTER TABLE' AND statement ~* 'type|SQL function' AND @mirror@.excludes_anything() THEN
-      PERFORM @mirror@.note_recomputed(root, statement) FROM @mirror@.affected_by(named) root;
+    IF tag = 'ALTER TABLE' AND statement ~* 'type|expression|SQL function' AND @mirror@.excludes_anything() THEN
+      IF event = 'sql_drop' THEN
+        dropped := ARRAY(SELECT address_names[3] FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table column');
+      END IF;
+      PERFORM @mirror@.note_recomputed(root, statement, dropped) FROM @mirror@.affected_by(named) root;
     END IF;
     PERFORM @mirror@.announce_cast(root, CASE WHEN tag = 'ALTER TABLE' THEN @mirror@.cast_zones(root, statement) END)
     FROM @mirror@.affected_by(named) root;

@@ -10,7 +10,7 @@ DO $$ BEGIN
     DROP FUNCTION @mirror@.unwatched_copies, @mirror@.had_forgotten, @mirror@.namesakes, @mirror@.remember_by_names,
       @mirror@.named_tables, @mirror@.ever_named, @mirror@.brought_along, @mirror@.table_aliases;
   END IF;
-  DROP FUNCTION IF EXISTS @mirror@.warn_of_withheld;
+  DROP FUNCTION IF EXISTS @mirror@.warn_of_withheld, @mirror@.note_recomputed(oid, text);
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.excludes_anything () RETURNS boolean LANGUAGE sql STABLE AS $$
@@ -146,7 +146,8 @@ BEGIN
   IF NOT @mirror@.excludes_anything() THEN RETURN NULL; END IF;
   noted := ARRAY(SELECT unnest((@mirror@.note(id)).excluded_by) FROM (SELECT relation UNION SELECT relid FROM pg_partition_ancestors(relation)) line(id));
   RETURN (SELECT array_agg(key ORDER BY key) FROM (
-    SELECT key FROM jsonb_each_text(@mirror@.settings() -> 'excluded_tables') WHERE key = ANY (noted) OR @mirror@.qualified_name(root) ~ value
+    SELECT key FROM jsonb_each_text(@mirror@.settings() -> 'excluded_tables') WHERE key = ANY (noted)
+      OR @mirror@.qualified_name(root) ~ value OR @mirror@.qualified_name(relation) ~ value
     UNION SELECT '' WHERE CASE WHEN '' = ANY (noted) AND relation <> root THEN @mirror@.table_allowances(relation) = '{}'
       WHEN @mirror@.is_stray(relation) THEN @mirror@.has_rows(relation) END) patterns);
 END $$;
@@ -159,7 +160,7 @@ BEGIN
   IF @mirror@.allowances('tables', NULL, ARRAY[name], true) <> '{}' THEN RETURN false; END IF;
   RETURN @mirror@.table_allowances(root) = '{}' OR EXISTS (
     SELECT FROM unnest(@mirror@.parts(root)) part WHERE CASE
-      WHEN @mirror@.recorded(part) ? 'excluded_by' OR @mirror@.is_stray(part)
+      WHEN @mirror@.recorded(part) ? 'excluded_by' OR @mirror@.is_stray(part) OR @mirror@.qualified_name(part) ~ (@mirror@.settings() ->> 'exclude_tables')
         OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
       THEN @mirror@.excluded_by(part) IS NOT NULL AND @mirror@.allowances('tables', NULL, ARRAY[@mirror@.qualified_name(part)], true) = '{}' END);
 END $$;
@@ -301,6 +302,14 @@ BEGIN
           OR CASE WHEN (hidden).patterns <> '{}' AND (@mirror@.note(part)).was_root
             THEN @mirror@.recorded(part) ? 'allowed_by' AND with_table OR @mirror@.has_rows(part)
             WHEN @mirror@.recorded(part) ? 'allowed_by' THEN @mirror@.has_rows(part) END));
+    -- A new partition's own expression for a generated column may read anything.
+    note.hidden := note.hidden || (
+      SELECT array_agg(DISTINCT (a.attnum, a.attname, '{""}')::@mirror@.hidden_column)
+      FROM @mirror@.sent_columns(relation) a JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (relation, a.attnum)
+        JOIN pg_attribute own ON own.attrelid = ANY (partitions) AND own.attname = a.attname
+        JOIN pg_attrdef o ON (o.adrelid, o.adnum) = (own.attrelid, own.attnum)
+      WHERE a.attgenerated <> '' AND @mirror@.recorded(own.attrelid) ? 'allowed_by' IS NOT TRUE
+        AND pg_get_expr(o.adbin, o.adrelid) <> pg_get_expr(d.adbin, d.adrelid));
   END IF;
   note.was_root := CASE WHEN note.hidden IS NOT NULL AND coalesce(pg_partition_root(relation), relation) = relation THEN true END;
   note.excluded_by := @mirror@.excluded_by(relation);
@@ -355,10 +364,31 @@ CREATE OR REPLACE FUNCTION @mirror@.has_own_cast (target oid) RETURNS boolean LA
     WHERE c.oid >= 16384 AND castcontext <> 'e' AND lanname NOT IN ('c', 'internal'))
 $$;
 
--- Notes the columns that a statement has given a type, if a USING in it names a hidden column, or if their own or their
--- cast may read further. Only its text tells, and a function in SQL shows none.
-CREATE OR REPLACE FUNCTION @mirror@.note_recomputed (root oid, statement text) RETURNS void LANGUAGE plpgsql AS $$
+-- A text in which each new expression for a column is a USING, and ends only where it surely does. Past a quote or comment
+-- that is not plain, nothing ends it.
+CREATE OR REPLACE FUNCTION @mirror@.with_whole_expressions (text text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
+  remark CONSTANT text := E'--[^\n\r]*[\n\r]|/[*](?:[^*/]|[*](?!/)|/(?![*]))*[*]/';
+  rest text := regexp_replace(text, format(E'\\mset(?:\\s|%s)+expression\\M', remark), 'type using', 'gi');
+  done text := '';
+  start integer;
+  plain text;
+BEGIN
+  LOOP
+    start := regexp_instr(rest, E'\\musing\\M', 1, 1, 0, 'i');
+    IF start = 0 THEN RETURN done || rest; END IF;
+    plain := substring(substr(rest, start) FROM format(E'^(?:[^;''"$/-]|''[^''\\\\]*''|"[^"]*"|/(?![*])|-(?!-)|%s)*', remark));
+    done := done || left(rest, start - 1) || replace(plain, ';', ' ');
+    rest := substr(rest, start + length(plain));
+    IF NOT rest ^@ ';' THEN RETURN done || translate(rest, ';,', '  '); END IF;
+  END LOOP;
+END $$;
+
+-- Notes the columns that a statement has given a type or an expression, if a USING in it names a column that is hidden or
+-- that it has dropped, or if their own or their cast may read further. Only its text tells, and a function in SQL shows none.
+CREATE OR REPLACE FUNCTION @mirror@.note_recomputed (root oid, written text, dropped text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statement text := @mirror@.with_whole_expressions(written);
   -- It is read twice: strings may hold the statement itself, and they and comments may interrupt it.
   bare text := regexp_replace(statement, E'''[^'']*''|--[^\n]*|/[*]([^*]|[*]+[^*/])*[*]+/', ' ', 'g');
   words text := regexp_replace(' ' || lower((statement || ' ; ' || bare) COLLATE "default") || ' ', '[^[:alnum:]_;]+', ' ', 'g');
@@ -372,7 +402,8 @@ DECLARE
 BEGIN
   WITH columns AS MATERIALIZED (
     SELECT hidden, mirrored, regexp_replace(' ' || lower((hidden).name::text COLLATE "default") || ' ', '[^[:alnum:]_]+', ' ', 'g') AS spelling
-    FROM @mirror@.judge_columns(root, false))
+    FROM (SELECT hidden, mirrored FROM @mirror@.judge_columns(root, false)
+      UNION ALL SELECT (0, name, NULL)::@mirror@.hidden_column, false FROM unnest(dropped) name) judged)
   SELECT jsonb_agg(to_jsonb(hidden) || '{"patterns": [""]}') INTO recomputed FROM columns
   WHERE mirrored AND (strpos(replace(words, ' set data ', ' '), spelling || 'type ') > 0
     AND (EXISTS (SELECT FROM columns WHERE NOT mirrored AND strpos(expressions, spelling) > 0)

@@ -3,11 +3,12 @@
 CREATE OR REPLACE FUNCTION @mirror@.identity_suffices (root oid, leaf oid, kind "char", index name) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE key smallint[] := @mirror@.key(root);
 BEGIN
-  IF kind <> 'i' THEN RETURN kind = 'f' OR (kind = 'd' AND key <> '{}'); END IF;
+  IF kind <> 'i' AND (kind <> 'd' OR leaf = root) THEN RETURN kind = 'f' OR (kind = 'd' AND key <> '{}'); END IF;
+  -- A partition may have kept a primary key of its own, beside a unique one that serves its table's.
   RETURN key <> '{}' AND ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = root AND attnum = ANY (key)) <@ ARRAY(
     SELECT attname FROM pg_index JOIN pg_class c ON c.oid = indexrelid
       JOIN pg_attribute ON attrelid = leaf AND attnum = ANY (indkey[0:indnkeyatts - 1])
-    WHERE indrelid = leaf AND c.relname = index);
+    WHERE indrelid = leaf AND CASE kind WHEN 'd' THEN indisprimary AND indimmediate ELSE c.relname = index END);
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.identity_index (leaf oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
@@ -25,9 +26,10 @@ $$;
 CREATE OR REPLACE FUNCTION @mirror@.identity_needed (root oid, leaf oid, kind "char", index name) RETURNS "char" LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN CASE
   WHEN @mirror@.identity_suffices(root, leaf, kind, index)
-    THEN CASE WHEN kind <> 'i' THEN NULL WHEN leaf IN (SELECT @mirror@.losing_identity()) THEN 'd' END
+    THEN CASE WHEN kind <> 'i' THEN NULL WHEN leaf NOT IN (SELECT @mirror@.losing_identity()) THEN NULL
+      WHEN @mirror@.identity_suffices(root, leaf, 'd', NULL) THEN 'd' ELSE 'f' END
   -- Other publications may rely on an index, and only FULL serves them too.
-  WHEN @mirror@.key(root) <> '{}' AND (kind = 'n' OR index IS NULL OR @mirror@.has_virtual_column(root)) THEN 'd'
+  WHEN @mirror@.identity_suffices(root, leaf, 'd', NULL) AND (kind = 'n' OR index IS NULL OR @mirror@.has_virtual_column(root)) THEN 'd'
   ELSE 'f' END;
 END $$;
 
@@ -85,7 +87,9 @@ DECLARE
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> '@mirror@') AND NOT EXISTS (SELECT FROM pg_subscription_rel) THEN RETURN NULL; END IF;
   FOR leaf IN SELECT * FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
-    AND (relreplident <> 'd' OR (SELECT @mirror@.key(root)) = '{}') AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique)
+    AND (relreplident <> 'd' OR (SELECT @mirror@.key(root)) = '{}'
+      OR relispartition AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND conparentid = 0))
+    AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique)
   LOOP
     identity := @mirror@.own_identity(leaf, @mirror@.note(leaf.oid));
     CONTINUE WHEN NOT (also_spare AND leaf.relreplident = 'f')

@@ -22,11 +22,14 @@ SET
   extra_float_digits = 3
 SET
   bytea_output = 'hex' AS $$
-DECLARE column_names name[] := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
+DECLARE
+  column_names name[] := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
+  -- Bounds on these are excluded values. Zero stands for an expression, which may read one.
+  withheld smallint[] := ARRAY(SELECT unnest(ARRAY[(hidden).number, 0]) FROM @mirror@.hidden_columns(root) WHERE NOT allowed);
 BEGIN RETURN (
   WITH RECURSIVE tree(oid, parent, numbers, bound, by_columns) AS (
     SELECT root, 0::oid, NULL::smallint[], NULL::text COLLATE "C", @mirror@.partition_columns(root, root)
-    UNION ALL SELECT c.oid, inhparent, by_columns, pg_get_expr(relpartbound, 0),
+    UNION ALL SELECT c.oid, inhparent, by_columns, CASE WHEN by_columns && withheld THEN '' ELSE pg_get_expr(relpartbound, 0) END,
       CASE WHEN relkind = 'p' THEN @mirror@.partition_columns(root, c.oid) END
     FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid
     WHERE by_columns IS NOT NULL AND NOT inhdetachpending)

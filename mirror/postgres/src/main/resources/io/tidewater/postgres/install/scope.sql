@@ -58,13 +58,14 @@ CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns (root oid) RETURNS SETOF pg
 $$;
 
 -- Empty unless the mirror can rely on the primary key: a deferrable one may hold a value twice for a while, and so may
--- one that some partition still lacks.
+-- one that some partition still lacks. So may one of text, once converted, if the encoding has two codes for a character.
 CREATE OR REPLACE FUNCTION @mirror@.key (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   SELECT coalesce((
     SELECT conkey FROM pg_constraint JOIN pg_index ON indexrelid = conindid
     WHERE conrelid = root AND contype = 'p' AND NOT condeferrable AND indisvalid
-      AND conkey <@ ARRAY(SELECT attnum FROM @mirror@.mirrored_columns(root)) LIMIT 1), '{}'));
+      AND conkey <@ ARRAY(SELECT attnum FROM @mirror@.mirrored_columns(root) WHERE getdatabaseencoding() NOT IN ('EUC_JP', 'EUC_JIS_2004', 'EUC_TW')
+        OR attcollation = 0 AND (attlen > 0 OR atttypid IN ('numeric'::regtype, 'bytea'::regtype))) LIMIT 1), '{}'));
 END $$;
 
 -- PostgreSQL refuses to update a published table that has one of these under REPLICA IDENTITY FULL.
@@ -146,6 +147,11 @@ BEGIN
   parts := @mirror@.parts(root);
   irregularity := (SELECT max(reason) FROM @mirror@.irregular_tables() WHERE relation = ANY (parts) AND reason <> 'internal');
   IF irregularity IS NOT NULL THEN RETURN irregularity; END IF;
+  IF cardinality(parts) > 1 AND EXISTS (SELECT FROM pg_constraint own JOIN pg_constraint parent ON parent.oid = own.conparentid
+    WHERE own.conrelid = ANY (parts) AND own.condeferrable AND parent.contype = 'p' AND NOT parent.condeferrable) AND @mirror@.key(root) <> '{}'
+  THEN
+    RETURN 'in need of one kind of primary key: that of a partition is deferrable, and its own is not. Make them alike, or exclude it';
+  END IF;
   clash := @mirror@.identity_clash(root);
   IF clash IS NOT NULL THEN
     RETURN format('in need of REPLICA IDENTITY FULL, under which %s. Give it a primary key, or exclude it', clash);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.PostgresMirror;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
@@ -38,6 +39,21 @@ class InstallIT {
             update(source, "COMMIT");
             cluster.run("postgres install").succeeded();
             assertIsExcluded(cluster, source);
+        }
+    }
+
+    @Test
+    void aSecondUpThatStartsNoNodePutsItsExclusionInForce() throws SQLException, IOException {
+        try (var postgres = TestPostgres.start(15);
+                Connection source = postgres.connect("postgres");
+                var cluster = new TestCluster(folder)) {
+            update(source, "CREATE TABLE users (id int PRIMARY KEY, ssn text)");
+            cluster.run("up --no-start", "--source", postgres.url("postgres")).succeeded();
+            cluster.run("up --no-start --set source.exclude_columns=users.ssn").succeeded();
+
+            update(source, "CREATE TABLE backup AS TABLE users");
+
+            assertThat(PostgresMirror.state(cluster.local().config())).anyMatch(line -> line.contains("public.backup"));
         }
     }
 
