@@ -2,10 +2,12 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +50,38 @@ class EncodingsTest extends OnEachVersion {
                     .isEqualTo(tables);
             assertThat(legacy.report().gauge("failed_catch_ups_total").orElseThrow())
                     .isZero();
+        }
+    }
+
+    @Test
+    void aSettingWithoutAFormInUtf8StopsNothing(@TempDir Path folder) throws Exception {
+        try (var legacy = new MirrorRig(postgres, folder, "ENCODING SQL_ASCII TEMPLATE template0")) {
+            legacy.sql(
+                    "CREATE TABLE t AS SELECT 1 AS id; CREATE ROLE clerk",
+                    "ALTER ROLE clerk IN DATABASE %s SET search_path = E's\\xfcd'"
+                            .formatted(legacy.query("SELECT current_database()").getFirst()));
+
+            legacy.start();
+
+            legacy.assertMirrored();
+        }
+    }
+
+    @Test
+    void ddlWithTextThatHasNoFormInUtf8SucceedsAndClosesOnlyItsTable(@TempDir Path folder) throws Exception {
+        try (var legacy = new MirrorRig(postgres, folder, "ENCODING SQL_ASCII TEMPLATE template0")) {
+            legacy.sql("CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE other (id int)");
+            legacy.start();
+
+            legacy.sql("ALTER TABLE t ADD city text DEFAULT E'M\\xfcnchen'", "INSERT INTO other VALUES (2)");
+
+            legacy.caughtUp();
+            Snapshot mirror = legacy.published();
+            assertThat(mirror.tables())
+                    .filteredOn(table -> MirrorRig.isReadable(mirror, table))
+                    .map(TableSchema::name)
+                    .containsExactly("other");
+            assertThat(MirrorRig.rows(mirror, MirrorRig.table(mirror, "other"))).containsExactly("2");
         }
     }
 }

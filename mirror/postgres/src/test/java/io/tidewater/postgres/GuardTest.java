@@ -17,6 +17,7 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,25 @@ class GuardTest extends OnEachVersion {
 
         rig.sql("INSERT INTO outside SELECT generate_series(1, 100000)");
         awaitSlot(); // It moves although no mirrored table changes.
+    }
+
+    @Test
+    @KnownBug(
+            value = "Log that an idle transaction holds in the slot does not count towards the bound",
+            failsWith = "Expecting code to raise a throwable")
+    void logThatAnIdleTransactionHoldsCountsTowardsTheBound() {
+        rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
+        rig.set("source.max_backlog", "40MB");
+        rig.start();
+        try (SourceConnection idle = SourceDatabase.of(rig.config()).connect()) {
+            idle.run("BEGIN; INSERT INTO public.t DEFAULT VALUES");
+            for (int segment = 0; segment < 4; segment++) {
+                rig.tick();
+                rig.sql("SELECT pg_switch_wal()");
+                awaitSlot();
+            }
+            assertRefused("INSERT INTO t DEFAULT VALUES", "source.max_backlog");
+        }
     }
 
     @Test

@@ -38,13 +38,14 @@ final class DefaultSettings implements Fact {
     private static final String AMONG_NAMES =
             " IN ('" + String.join("', '", Iterables.concat(NAMES, OF_EXTENSIONS)) + "')";
 
-    /** Those for one database come last, and so beat those for all. */
+    /** Those for one database come last, and so beat those for all. A search path without a form in UTF-8 finds nothing. */
     private static final String OVERRIDES = """
-            SELECT coalesce(rolname, ''), lower(option_name COLLATE "C"), option_value
+            SELECT coalesce(rolname, ''), lower(option_name COLLATE "C"), CASE WHEN @mirror@.is_convertible(option_value) THEN option_value
+              WHEN option_name = 'search_path' THEN '' ELSE '%s' END
             FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole, pg_options_to_table(setconfig)
             WHERE (setdatabase = 0 OR setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database()))
-              AND lower(option_name COLLATE "C") %s
-            ORDER BY setdatabase, 1, 2""".formatted(AMONG_NAMES);
+              AND lower(option_name COLLATE "C") %s AND @mirror@.is_convertible(rolname)
+            ORDER BY setdatabase, 1, 2""".formatted(Convention.UNKNOWN, AMONG_NAMES);
 
     /** It runs under the search path that the database's owner has chosen, so it finds nothing by that. */
     private static final String OF_SERVER = """

@@ -36,6 +36,12 @@ BEGIN
   IF message->>'kind' = 'view' AND NOT @mirror@.is_convertible(message::text) THEN
     -- Without a heading it is no mirrored view.
     message := json_build_object('kind', 'view', 'oid', message -> 'oid', 'keeps_definition', false);
+  ELSIF message->>'kind' IN ('described', 'recomputed') AND current_setting('@mirror@.announcing', true) IS DISTINCT FROM 'on'
+    AND NOT @mirror@.is_convertible(message::text)
+  THEN
+    -- The application's DDL must not fail for that. This closes the table, and capture refuses it when it fails too.
+    PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', message -> 'oid'));
+    message := json_build_object('kind', 'doubted', 'oid', message -> 'oid');
   END IF;
   content := convert_to(message::text, 'UTF8');
   IF message->>'kind' = 'tick' THEN
