@@ -6,7 +6,6 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.Addresses;
-import io.tidewater.query.view.OwnObjects;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Selection;
 import java.sql.Connection;
@@ -147,7 +146,7 @@ final class GrantOptions {
     private static boolean choosesFromSource(Selection chosen, List<Table> known) {
         return chosen.all()
                 || known.stream()
-                        .anyMatch(table -> table.id < OwnObjects.FIRST_ID
+                        .anyMatch(table -> !Grants.OWN_IDS.contains(table.id)
                                 && (chosen.spans(table.schema)
                                         || chosen.tableIds().contains(table.id)));
     }

@@ -5,6 +5,7 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.Timelines;
 import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.postgres.schema.Salvage;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.SourceView;
@@ -32,6 +33,10 @@ record Start(
         Optional<Bookmark> published,
         Optional<String> recovery,
         boolean sameHistory) {
+    Start {
+        catalog = Salvage.pastOwnIds(catalog);
+    }
+
     Timelines lineage() {
         return Timelines.continuedOn(server, published, !sameHistory);
     }

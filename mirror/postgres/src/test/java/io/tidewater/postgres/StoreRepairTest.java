@@ -45,7 +45,7 @@ class StoreRepairTest extends OnEachVersion {
         rig.stopCapture();
         rig.store.list("postgres/catalog/", "", 100).forEach(object -> rig.store.delete(object.key()));
         int granted = 500_000;
-        var grants = new Grants(Selection.ofTables(Set.of(granted)), Selection.NONE);
+        var grants = new Grants(Selection.ofTables(Set.of(granted, Grants.OWN_IDS.lowerEndpoint())), Selection.NONE);
         new AccessStore(rig.store, Environment.SYSTEM)
                 .update(list -> list.with(new User(UUID.randomUUID(), "ana", "", "", grants)));
         rig.sql("DROP TABLE gone", "INSERT INTO kept VALUES (2, 'y')");
@@ -57,7 +57,7 @@ class StoreRepairTest extends OnEachVersion {
         assertThat(after.tables()).containsExactly(kept);
         assertThat(MirrorRig.rows(after, kept)).containsExactly("1", "2");
         assertThat(Grants.firstId(kept)).isEqualTo(id);
-        assertThat(kept.id()).isGreaterThan(granted);
+        assertThat(kept.id()).isStrictlyBetween(granted, Grants.OWN_IDS.lowerEndpoint());
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.Salvage;
 import io.tidewater.table.access.AccessStore;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
@@ -85,6 +86,7 @@ public final class StoreRepair {
                                             user.grants().tables(),
                                             user.grants().feeds()))
                                     .flatMap(selection -> selection.tableIds().stream())
+                                    .filter(id -> !Grants.OWN_IDS.contains(id))
                                     .reduce(0, Math::max));
         } catch (UncheckedIOException _) {
             return catalog; // A damaged list admits nobody.

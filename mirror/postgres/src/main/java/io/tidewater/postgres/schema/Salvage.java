@@ -1,6 +1,7 @@
 package io.tidewater.postgres.schema;
 
 import com.google.common.collect.Sets;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ExcludedColumn;
@@ -51,6 +52,11 @@ public final class Salvage {
     /** The same catalog, except that it hands out only higher ids. */
     public static MirrorCatalog.Stored pastId(MirrorCatalog.Stored catalog, int id) {
         return copy(catalog, Math.max(catalog.nextId(), id + 1), catalog.formerNames());
+    }
+
+    /** Releases up to 0.5.0 could raise the next id into those of the mirror's own views. */
+    public static MirrorCatalog.Stored pastOwnIds(MirrorCatalog.Stored catalog) {
+        return Grants.OWN_IDS.contains(catalog.nextId()) ? pastId(catalog, Grants.OWN_IDS.upperEndpoint()) : catalog;
     }
 
     private static MirrorCatalog.Stored copy(MirrorCatalog.Stored catalog, int nextId, Set<String> formerNames) {

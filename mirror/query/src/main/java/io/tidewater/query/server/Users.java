@@ -14,6 +14,7 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.query.view.OwnObjectLog;
 import io.tidewater.query.view.OwnObjects;
+import io.tidewater.query.view.SharedIds;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
@@ -21,6 +22,9 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.User;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +56,9 @@ public final class Users {
     /** @param live the node's position when it asked */
     private record Answer(long askedNanos, Optional<Position> live) {}
 
+    /** Schemas that have no {@link SharedIds} left. */
+    private record Parted(List<TableSchema> tables, Attributes database) {}
+
     private final Mirror mirror;
     private final ScramVerifier owner;
     private final AccessStore store;
@@ -65,6 +72,7 @@ public final class Users {
     private final AtomicLong looks = new AtomicLong();
     private volatile boolean everRead;
     private volatile Answer answer;
+    private volatile Parted parted = new Parted(List.of(), Attributes.NONE);
 
     /** The one extra look that clients share until the store next answers. */
     private volatile Supplier<Boolean> extraLook = newExtraLook();
@@ -146,6 +154,7 @@ public final class Users {
             var now = new Answer(asked, mirror.latest(Database.LIVE).map(Snapshot::position));
             store.refresh();
             views.refresh();
+            mirror.latest(Database.LIVE).ifPresent(this::partSharedIds);
             if (mayHaveBulletin(now)) {
                 store.bulletins().refresh();
             }
@@ -164,6 +173,15 @@ public final class Users {
         }
         silence.listen();
         looks.incrementAndGet();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
+    private void partSharedIds(Snapshot live) {
+        Parted known = parted;
+        if (known.tables != live.tables() || known.database != live.database()) {
+            new SharedIds(live.tables(), SourceView.all(live.database())).part(store, views);
+            parted = new Parted(live.tables(), live.database());
+        }
     }
 
     /** While {@code live} moves, its commits bring the source's privileges. */

@@ -10,10 +10,7 @@ import java.util.stream.Collectors;
 
 /** All the schemas and views that users have created in the mirror. */
 public record OwnObjects(int nextId, List<OwnSchema> schemas, List<StoredView> views) {
-    /** Far above the ids of the source's tables and views, so that grants name all alike. */
-    public static final int FIRST_ID = 300_000_000;
-
-    public static final OwnObjects NONE = new OwnObjects(FIRST_ID, List.of(), List.of());
+    public static final OwnObjects NONE = new OwnObjects(Grants.OWN_IDS.lowerEndpoint(), List.of(), List.of());
 
     /** A schema that is given to a user counts as granted by its id. */
     public Grants addedTo(User user) {

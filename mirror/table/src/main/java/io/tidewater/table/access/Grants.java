@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import io.tidewater.table.schema.TableSchema;
 import java.util.Objects;
@@ -23,6 +24,9 @@ public record Grants(
         @JsonIgnore boolean owner, boolean asSource, Selection tables, Selection feeds, Set<Integer> unrestricted) {
     /** The attribute of a table that has been copied again, and so has a new id. */
     public static final String FIRST_ID = "first_id";
+
+    /** The ids of the mirror's own schemas and views. Capture gives out none of them, so that grants can name all alike. */
+    public static final Range<Integer> OWN_IDS = Range.closedOpen(300_000_000, 400_000_000);
 
     public static final Grants NONE = new Grants(Selection.NONE, Selection.NONE);
     public static final Grants AS_SOURCE = new Grants(false, true, Selection.NONE, Selection.NONE, Set.of());
