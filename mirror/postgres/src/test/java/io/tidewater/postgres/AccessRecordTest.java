@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.AccessBulletins;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.RelationAccess;
+import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.RoleRights;
+import io.tidewater.table.access.Selection;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.Slow;
@@ -130,6 +134,36 @@ class AccessRecordTest extends OnEachVersion {
         long now = oid(rig.settled(), "t");
         assertThat(record().about(rig.published().database()).relation(now)).isPresent();
         assertThat(record().about(before.database()).relation(now)).isEmpty();
+    }
+
+    @Test
+    void acrossADumpATableIsKnownByItsName() throws SQLException, IOException {
+        rig.sql(
+                "CREATE TABLE staff (id int, pay int); GRANT SELECT (id) ON staff TO PUBLIC; CREATE TABLE plain (id int)");
+        rig.start();
+        rig.sql("REVOKE SELECT (id) ON staff FROM PUBLIC");
+        Snapshot before = rig.settled();
+        rig.stopCapture();
+        rig.reloadFromDump();
+        rig.start();
+
+        long staff = oid(rig.settled(), "staff");
+        assertThat(record().relation(staff).orElseThrow().restriction()).contains("column privileges");
+        Rights ofAll = Rights.of("ana", new Grants(Selection.ALL, Selection.NONE), record().about(before.database()));
+        assertThat(before.tables())
+                .filteredOn(table -> ofAll.allows(table, Rights.Use.QUERY))
+                .map(TableSchema::name)
+                .containsExactly("plain");
+    }
+
+    @Test
+    void aRoleThatWasDisabledBeforeTheFirstLookIsNoGroup() {
+        rig.sql("CREATE ROLE off_left NOLOGIN PASSWORD 'x'; CREATE ROLE off_group");
+        rig.start();
+
+        assertThat(record().role("off_left").orElseThrow().role().isLockedOut()).isTrue();
+        assertThat(record().role("off_group").orElseThrow().role().isLockedOut())
+                .isFalse();
     }
 
     @Test

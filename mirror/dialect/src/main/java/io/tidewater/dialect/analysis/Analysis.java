@@ -138,7 +138,7 @@ public final class Analysis {
                 analysis.parameters.resolved(),
                 analysis.views.guarded(),
                 analysis.bodies.hideable(),
-                new AccessBasis(analysis.policies.haveReadTables(), analysis.readers.loans()),
+                new AccessBasis(analysis.policies.haveReadTables(), analysis.readers.loans(), analysis.readers.calls()),
                 analysis.ownViews.mentions(),
                 analysis.effects.signal(rows));
     }

@@ -135,7 +135,7 @@ final class FromAnalyzer {
                         () -> new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + fullName + "\" does not exist")
                                 .at(source.offset()));
         analysis.bodies.checkRead(relation);
-        analysis.views.noteRead(relation);
+        analysis.views.noteRead(relation, source.schema() != null);
         Set<String> closed = analysis.catalog.closedColumns(relation, analysis.readers.reader());
         List<Expr> key = new ArrayList<>();
         Input rows = analysis.ownViews.expanding(() -> switch (relation) {
@@ -306,7 +306,8 @@ final class FromAnalyzer {
         String name = source.alias() == null ? function : source.alias().name();
         if (own.isPresent()) {
             Input rows = analysis.inliner.rows(expressions, own.get(), name, source.ordinality());
-            return ofFunction(rows, name, source, !own.get().returnsRows() && !source.ordinality());
+            return ofFunction(
+                    rows, name, withoutLaterColumns(source, rows), !own.get().returnsRows() && !source.ordinality());
         }
         Optional<String> listed =
                 source.call() instanceof Node.Call call && call.arguments().isEmpty() && !source.ordinality()
@@ -356,6 +357,18 @@ final class FromAnalyzer {
                 name,
                 source,
                 scalar);
+    }
+
+    /** A policy may have been printed after the function's rows gained columns that this position lacks. */
+    private Source.Function withoutLaterColumns(Source.Function source, Input rows) {
+        Source.Alias alias = source.alias();
+        int count = rows.names().columns().size();
+        return alias == null || alias.columns().size() <= count || source.ordinality() || !analysis.views.isInside()
+                ? source
+                : new Source.Function(
+                        source.call(),
+                        false,
+                        new Source.Alias(alias.name(), alias.columns().subList(0, count), alias.types()));
     }
 
     private static Input ofFunction(Input result, String name, Source.Function source, boolean scalar) {

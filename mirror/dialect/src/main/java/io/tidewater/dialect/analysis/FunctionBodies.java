@@ -145,6 +145,7 @@ final class FunctionBodies {
         SourceView.Definition definition = call.body().definition();
         String sql = definition.query().orElseThrow();
         Supplier<T> body = () -> analysis.part(true, () -> {
+            analysis.readers.noteCall(function);
             call.arguments().forEach(argument -> analysis.learn(argument.type()));
             call.columns().forEach(column -> analysis.learn(column.type()));
             if (call.body().quoted()) {

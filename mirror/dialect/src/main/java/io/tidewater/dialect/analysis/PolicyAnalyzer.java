@@ -116,7 +116,8 @@ final class PolicyAnalyzer {
         security.policies().stream()
                 .sorted(Comparator.comparing(RowSecurity.Policy::name))
                 .forEach(policy -> (policy.permissive() ? any : all)
-                        .add(analysis.readers.readingAs(security.role(), () -> condition(table, policy, columns))));
+                        .add(analysis.readers.inPolicyOf(
+                                table, security.role(), () -> condition(table, policy, columns))));
         all.add(any.contains(Core.TRUE) ? Core.TRUE : Core.or(any));
         return all;
     }

@@ -3,8 +3,11 @@ package io.tidewater.dialect.analysis;
 import io.tidewater.dialect.AccessBasis;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Relation;
+import io.tidewater.table.schema.SourceFunction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Whose privileges and policies hold for the part of a statement that is being analyzed. */
@@ -23,16 +26,27 @@ final class Readers {
 
     private final List<AccessBasis.Loan> loans = new ArrayList<>();
     private final List<AccessBasis.Read> lent = new ArrayList<>();
+    private final Set<SourceFunction> lentCalls = new HashSet<>();
+    private final List<AccessBasis.Read> secured = new ArrayList<>();
+    private final Set<SourceFunction> calls = new HashSet<>();
     private int openLenders;
 
     List<AccessBasis.Loan> loans() {
         return List.copyOf(loans);
     }
 
-    void noteRead(Relation relation) {
+    Set<SourceFunction> calls() {
+        return Set.copyOf(calls);
+    }
+
+    void noteRead(Relation relation, List<String> searched) {
         if (openLenders > 0) {
-            lent.add(new AccessBasis.Read(relation, now.reader));
+            lent.add(new AccessBasis.Read(relation, now.reader, searched));
         }
+    }
+
+    void noteCall(SourceFunction function) {
+        (openLenders > 0 ? lentCalls : calls).add(function);
     }
 
     /** Who {@code current_user} is. */
@@ -69,7 +83,12 @@ final class Readers {
         return in(new State(now.caller, now.caller, now.callerNeedsGrants, now.callerNeedsGrants, now.call), query);
     }
 
-    /** For any other view, and for a policy. */
+    <T> T inPolicyOf(Relation.Table table, Actor reader, Supplier<T> condition) {
+        secured.add(new AccessBasis.Read(table, reader, List.of()));
+        return readingAs(reader, condition);
+    }
+
+    /** For any other view. */
     <T> T readingAs(Actor reader, Supplier<T> query) {
         return in(new State(now.caller, reader, false, now.callerNeedsGrants, now.call), query);
     }
@@ -83,9 +102,11 @@ final class Readers {
         } finally {
             now = outer;
             openLenders -= inner.lends() ? 1 : 0;
-            if (openLenders == 0 && !lent.isEmpty()) {
-                loans.add(new AccessBasis.Loan(List.copyOf(lent)));
+            if (openLenders == 0 && !(lent.isEmpty() && lentCalls.isEmpty() && secured.isEmpty())) {
+                loans.add(new AccessBasis.Loan(List.copyOf(lent), Set.copyOf(lentCalls), List.copyOf(secured)));
                 lent.clear();
+                lentCalls.clear();
+                secured.clear();
             }
         }
     }

@@ -98,8 +98,11 @@ final class ViewAnalyzer {
                         .orElseThrow(() -> PgException.unsupported("reading " + source.name() + " in a view")));
     }
 
-    void noteRead(Relation relation) {
-        analysis.readers.noteRead(relation);
+    /** @param isQualified whether the text has named its schema */
+    void noteRead(Relation relation, boolean isQualified) {
+        analysis.readers.noteRead(
+                relation,
+                isInside() ? List.of() : isQualified ? List.of(relation.schema()) : analysis.catalog.searchedSchemas());
         if (analysis.readers.needsGrants()) {
             guarded.add(relation);
         }
@@ -135,7 +138,7 @@ final class ViewAnalyzer {
                     view.invoker()
                             ? analysis.readers.readingAsCaller(query)
                             : analysis.readers.readingAs(analysis.catalog.ownerOf(view), () -> {
-                                analysis.readers.noteRead(view);
+                                analysis.readers.noteRead(view, List.of());
                                 return query.get();
                             }));
             return view.barrier() ? fenced(rows).refolded(_ -> Folding.NEVER) : rows;

@@ -9,8 +9,10 @@ import io.tidewater.table.access.Grantees;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Role;
 import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.access.SourceAccess.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -18,12 +20,15 @@ import java.util.stream.Collectors;
  * What one snapshot of PostgreSQL's catalog says of access. Reading it locks no table.
  *
  * @param endOfLog just after the snapshot was taken
+ * @param positionShift what makes a position of a place in the log
  * @param settings those that every role starts with in this database
  * @param relations without their policies
+ * @param withPasswords the roles that have one, if capture may know that
  */
 record AccessCatalog(
         VisibleTransactions visible,
         long endOfLog,
+        long positionShift,
         long rolesDigest,
         long objectsDigest,
         Map<Long, Role> roles,
@@ -32,7 +37,9 @@ record AccessCatalog(
         Map<Long, SourceAccess.Function> functions,
         Map<Long, SourceAccess.BuiltIn> builtIns,
         Map<Long, RelationAccess> relations,
-        Map<Long, PolicyRow> policies) {
+        Map<Long, PolicyRow> policies,
+        Map<Kind, Map<Long, OutlineRow>> outlines,
+        Set<Long> withPasswords) {
 
     /** See {@code read_policies} in {@code access.sql}. */
     record PolicyRow(
@@ -40,9 +47,9 @@ record AccessCatalog(
 
     private static final String THIS_DATABASE = "(SELECT * FROM pg_database WHERE datname = current_database())";
     private static final String OWN_SCHEMAS = "pg_namespace WHERE nspname !~ '^pg_(toast|temp)'";
-    private static final String OWN_RELATIONS =
+    static final String OWN_RELATIONS =
             "pg_class c WHERE relkind IN ('r', 'p', 'm', 'v') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition";
-    private static final String OWN_FUNCTIONS = """
+    static final String OWN_FUNCTIONS = """
             pg_proc WHERE oid >= 16384 AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
               AND pronamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)')""";
 
@@ -60,9 +67,13 @@ record AccessCatalog(
     private static final String OBJECTS_DIGEST =
             digestOf("""
             SELECT (oid, nspname, nspowner, nspacl)::text FROM %s
-            UNION ALL SELECT (oid, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
+            UNION ALL SELECT (oid, relname, reloptions, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
             UNION ALL SELECT (attrelid, attnum, attacl, attisdropped)::text FROM pg_attribute WHERE attacl IS NOT NULL
-            UNION ALL SELECT (oid, pronamespace, proowner, proacl)::text FROM %s
+            UNION ALL SELECT (oid, xmin)::text FROM %s
+            UNION ALL SELECT sum(hashname(attname)::bigint * attnum)::text FROM pg_attribute
+              WHERE attrelid IN (SELECT oid FROM %2$s UNION ALL SELECT oid FROM pg_class WHERE relkind = 'c')
+            UNION ALL SELECT (oid, xmin)::text FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM %2$s)
+            UNION ALL SELECT (oid, xmin)::text FROM pg_enum
             UNION ALL SELECT (oid, proacl)::text FROM %s
             UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS, REVOKED_BUILT_INS));
 
@@ -123,6 +134,7 @@ record AccessCatalog(
         var catalog = new AccessCatalog(
                 VisibleTransactions.of(link),
                 link.number("SELECT pg_current_wal_insert_lsn() - '0/0'"),
+                link.number("SELECT coalesce((@mirror@.history() ->> 'position_shift')::bigint, 0)"),
                 rolesDigest(link),
                 objectsDigest(link),
                 byOid(link, ROLES, Role.class),
@@ -132,9 +144,21 @@ record AccessCatalog(
                 byOid(link, FUNCTIONS, SourceAccess.Function.class),
                 byOid(link, BUILT_INS, SourceAccess.BuiltIn.class),
                 byOid(link, RELATIONS, RelationAccess.class),
-                byOid(link, POLICIES, PolicyRow.class));
+                byOid(link, POLICIES, PolicyRow.class),
+                Map.of(
+                        Kind.RELATION_OUTLINE, byOid(link, OutlineRow.OF_RELATIONS, OutlineRow.class),
+                        Kind.FUNCTION_OUTLINE, byOid(link, OutlineRow.OF_FUNCTIONS, OutlineRow.class),
+                        Kind.TYPE_OUTLINE, byOid(link, OutlineRow.OF_TYPES, OutlineRow.class)),
+                withPasswords(link));
         link.run("COMMIT");
         return catalog;
+    }
+
+    private static Set<Long> withPasswords(SourceConnection link) {
+        return link.test("SELECT has_table_privilege('pg_authid', 'SELECT')")
+                ? Set.copyOf(link.query(
+                        "SELECT oid::bigint FROM pg_authid WHERE rolpassword IS NOT NULL", row -> row.getLong(1)))
+                : Set.of();
     }
 
     /** Changes with any role, membership or role's setting. Its cost does not grow with the tables. */

@@ -1,5 +1,7 @@
 package io.tidewater.postgres.access;
 
+import static io.tidewater.table.access.SourceAccess.DROPPED;
+
 import com.google.common.collect.Maps;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -24,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * DDL that may have taken access away before the drop ends that, since no look can tell any more.
  */
 public final class AccessRecorder {
-    /** The topic, within the record, of when each such entry's object was found gone, in seconds since 1970. */
-    private static final String DROPPED = "dropped";
-
     /** The first commit that carries a look. */
     private record Carrier(long look, long position) {}
 

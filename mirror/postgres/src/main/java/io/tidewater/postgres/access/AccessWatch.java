@@ -20,10 +20,13 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,15 +40,22 @@ public final class AccessWatch {
     /** One statement holds a lock on each table whose policy it has printed. */
     private static final int POLICIES_PER_STATEMENT = 32;
 
+    /** Of those whose texts still hold. The ticks that prove the mirror's freshness wait meanwhile. */
+    private static final int REPRINTS_PER_POLL = 512;
+
     /**
      * @param entries those of the {@link SourceAccess} that the catalog gives
      * @param number rises whenever the entries change or are renewed. It follows the log's end, so it also orders the looks of two captures.
-     * @param isPrinted false if a lock has kept some policy from being printed anew
+     * @param isPrinted false while some policy has yet to be printed anew
      */
     record Look(AccessCatalog catalog, Attributes entries, long number, boolean isPrinted) {}
 
     private final Environment environment;
     private final AtomicReference<Notice.@Nullable Access> announced = new AtomicReference<>();
+
+    /** The policies that have not been printed since the last DDL. */
+    private final SequencedSet<Long> due = new LinkedHashSet<>();
+
     private SourceAccess known;
     private Attributes numbered;
     private long number;
@@ -74,9 +84,9 @@ public final class AccessWatch {
         if (last == null
                 || AccessCatalog.rolesDigest(link) != last.catalog.rolesDigest()
                 || haveObjectsChanged(link, last)) {
-            newest = printed(link, AccessCatalog.read(link));
+            newest = printed(link, AccessCatalog.read(link), REPRINTS_PER_POLL);
         } else if (renews || !last.isPrinted) {
-            newest = printed(link, last.catalog);
+            newest = printed(link, last.catalog, REPRINTS_PER_POLL);
         }
     }
 
@@ -122,7 +132,7 @@ public final class AccessWatch {
     synchronized Look seeing(SourceConnection link, Optional<Integer> transaction) {
         Look look = newest;
         if (look == null || !transaction.map(look.catalog.visible()::sees).orElse(true)) {
-            look = printed(link, AccessCatalog.read(link));
+            look = printed(link, AccessCatalog.read(link), 0);
             newest = look;
         }
         return look;
@@ -139,51 +149,63 @@ public final class AccessWatch {
         return digest != last.catalog.objectsDigest();
     }
 
-    private Look printed(SourceConnection link, AccessCatalog catalog) {
+    /** Prints each policy that lacks a text, and so many of the others that are due. */
+    private Look printed(SourceConnection link, AccessCatalog catalog, int reprints) {
+        Look last = newest;
+        if (last == null || last.catalog.objectsDigest() != catalog.objectsDigest()) {
+            due.retainAll(catalog.policies().keySet());
+            due.addAll(catalog.policies().keySet());
+        }
         Map<Long, Policy> policies = new HashMap<>();
         catalog.policies().forEach((oid, row) -> policies.put(oid, asKnown(row)));
-        List<Long> unprinted = catalog.policies().entrySet().stream()
-                .filter(row -> !isCurrent(policies.get(row.getKey()), row.getValue()))
-                .map(Map.Entry::getKey)
+        List<Long> wanted = Stream.concat(
+                        due.stream()
+                                .filter(oid -> requireNonNull(policies.get(oid))
+                                        .condition()
+                                        .isEmpty()),
+                        due.stream().limit(reprints))
+                .distinct()
                 .toList();
-        Iterables.partition(unprinted, POLICIES_PER_STATEMENT).forEach(oids -> print(link, catalog, oids, policies));
+        wanted.forEach(due::addLast); // One that is locked holds up no other.
+        Iterables.partition(wanted, POLICIES_PER_STATEMENT).forEach(oids -> print(link, catalog, oids, policies));
 
         ListMultimap<Long, Policy> byTable = ArrayListMultimap.create();
         catalog.policies().forEach((oid, row) -> byTable.put(row.relation(), policies.get(oid)));
         Map<String, String> entries = new HashMap<>();
         entries.put(SourceAccess.SETTINGS, Json.text(catalog.settings()));
-        catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(whole(role))));
+        catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(whole(role, catalog))));
         catalog.schemas().forEach((oid, schema) -> entries.put(Kind.SCHEMA.entry(oid), Json.text(schema)));
         catalog.functions().forEach((oid, function) -> entries.put(Kind.FUNCTION.entry(oid), Json.text(function)));
         catalog.builtIns().forEach((oid, builtIn) -> entries.put(Kind.BUILT_IN.entry(oid), Json.text(builtIn)));
         catalog.relations()
-                .forEach((oid, relation) ->
-                        entries.put(Kind.RELATION.entry(oid), Json.text(whole(oid, relation, byTable.get(oid)))));
+                .forEach((oid, relation) -> entries.put(
+                        Kind.RELATION.entry(oid),
+                        Json.text(whole(relation, hasHadColumnReaders(oid, catalog), byTable.get(oid)))));
+        long position = catalog.endOfLog() + catalog.positionShift();
+        catalog.outlines()
+                .forEach((kind, rows) -> rows.forEach((oid, row) ->
+                        entries.put(kind.entry(oid), Json.text(row.after(known.outline(kind, oid), position)))));
         if (!entries.equals(numbered.values())) {
             numbered = Attributes.of(entries);
             number = Math.max(number + 1, catalog.endOfLog());
         }
-        var look = new Look(
-                catalog,
-                numbered,
-                number,
-                catalog.policies().entrySet().stream()
-                        .allMatch(row -> isCurrent(policies.get(row.getKey()), row.getValue())));
+        var look = new Look(catalog, numbered, number, due.isEmpty());
         known = known.updated(Attributes.NONE.withTopic(SourceAccess.TOPIC, look.entries));
         return look;
     }
 
-    /** An earlier text of the same condition holds until there is a newer, since its names are bound. */
+    /** An earlier text of the same version holds until there is a newer, since its other names are bound. */
     private Policy asKnown(AccessCatalog.PolicyRow row) {
-        Optional<Policy> earlier = known.relation(row.relation()).stream()
-                .flatMap(table -> table.policies().stream())
-                .filter(policy -> policy.version().startsWith(row.condition()))
-                .findFirst();
-        return policy(row, earlier.map(Policy::version).orElse(""), earlier.flatMap(Policy::condition));
+        return policy(
+                row,
+                known.relation(row.relation()).stream()
+                        .flatMap(table -> table.policies().stream())
+                        .filter(policy -> policy.version().equals(version(row)))
+                        .findFirst()
+                        .flatMap(Policy::condition));
     }
 
-    private static void print(
-            SourceConnection link, AccessCatalog catalog, List<Long> oids, Map<Long, Policy> policies) {
+    private void print(SourceConnection link, AccessCatalog catalog, List<Long> oids, Map<Long, Policy> policies) {
         Map<Long, AccessCatalog.PolicyRow> rows = catalog.policies();
         link.query(
                         """
@@ -198,42 +220,47 @@ public final class AccessWatch {
                                 .toArray(String[]::new))
                 .forEach(found -> {
                     AccessCatalog.PolicyRow row = requireNonNull(rows.get(found.getKey()));
-                    policies.put(found.getKey(), policy(row, version(row), Optional.of(found.getValue())));
+                    policies.put(found.getKey(), policy(row, Optional.of(found.getValue())));
+                    due.remove(found.getKey());
                 });
     }
 
     /** A rename keeps a role's oid, and a dump its name. */
-    private Role whole(Role read) {
-        return known.role(read.name())
-                        .or(() -> known.role(read.oid()))
-                        .filter(former -> former.role().hasHadLogin())
-                        .isPresent()
+    private Role whole(Role read, AccessCatalog catalog) {
+        return catalog.withPasswords().contains(read.oid())
+                        || known.role(read.name())
+                                .or(() -> known.role(read.oid()))
+                                .filter(former -> former.role().hasHadLogin())
+                                .isPresent()
                 ? read.withFormerLogin()
                 : read;
     }
 
-    private RelationAccess whole(long oid, RelationAccess read, List<Policy> policies) {
+    /** Before the first look the database may have been loaded from a dump, which keeps only names. */
+    private boolean hasHadColumnReaders(long oid, AccessCatalog catalog) {
+        Optional<RelationAccess> namesake = Optional.ofNullable(
+                        catalog.outlines().get(Kind.RELATION_OUTLINE))
+                .filter(_ -> newest == null)
+                .map(rows -> rows.get(oid))
+                .flatMap(row -> known.relationNamed(row.schema(), row.name()));
+        return Stream.concat(known.relation(oid).stream(), namesake.stream())
+                .anyMatch(RelationAccess::hasHadColumnReaders);
+    }
+
+    private static RelationAccess whole(RelationAccess read, boolean hasHadColumnReaders, List<Policy> policies) {
         return new RelationAccess(
                 read.schema(),
                 read.owner(),
                 read.readers(),
                 read.columnReaders(),
-                read.hasHadColumnReaders()
-                        || known.relation(oid)
-                                .filter(RelationAccess::hasHadColumnReaders)
-                                .isPresent(),
+                read.hasHadColumnReaders() || hasHadColumnReaders,
                 read.rowSecurity(),
                 read.forced(),
                 policies.stream().sorted(Comparator.comparing(Policy::name)).toList());
     }
 
-    private static Policy policy(
-            AccessCatalog.PolicyRow row, String version, Optional<SourceView.Definition> condition) {
-        return new Policy(row.name(), row.permissive(), row.roles(), condition, version);
-    }
-
-    private static boolean isCurrent(@Nullable Policy policy, AccessCatalog.PolicyRow row) {
-        return policy != null && policy.version().equals(version(row));
+    private static Policy policy(AccessCatalog.PolicyRow row, Optional<SourceView.Definition> condition) {
+        return new Policy(row.name(), row.permissive(), row.roles(), condition, version(row));
     }
 
     private static String version(AccessCatalog.PolicyRow row) {

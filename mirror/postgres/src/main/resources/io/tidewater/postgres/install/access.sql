@@ -1,24 +1,29 @@
 -- Who may read what. Capture reads that from the catalog, and the log only tells it when it must.
 CREATE OR REPLACE FUNCTION @mirror@.announce_access (event text, tag text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE may_narrow boolean := tag ~ '^(REVOKE|CREATE POLICY|ALTER POLICY|DROP OWNED)$' OR tag ~ '^ALTER' AND statement ~* 'security|owner|schema|SQL function';
 BEGIN
   IF event = 'sql_drop' THEN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'policy' AND NOT is_temporary) THEN RETURN; END IF;
-  ELSIF tag !~ '^(GRANT|REVOKE|CREATE POLICY|ALTER POLICY|DROP OWNED)$' AND NOT (tag ~ '^ALTER' AND statement ~* 'security|owner|schema|SQL function') THEN
+    may_narrow := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'policy' AND NOT is_temporary);
+    IF NOT EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type ~ '^(policy|table|view|materialized view|function)$' AND NOT is_temporary) THEN RETURN; END IF;
+  -- Any ALTER may give the names in a policy's text another meaning.
+  ELSIF NOT may_narrow AND tag <> 'GRANT'
+      AND NOT (tag ~ '^(ALTER|CREATE (VIEW|FUNCTION|RULE))' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp')) THEN
     RETURN;
   END IF;
   IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
-  PERFORM @mirror@.emit(json_build_object('kind', 'access', 'may_narrow', tag <> 'GRANT'));
+  PERFORM @mirror@.emit(json_build_object('kind', 'access', 'may_narrow', may_narrow));
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.grantees (acl aclitem[], privilege text) RETURNS bigint[] LANGUAGE sql IMMUTABLE AS $$
   SELECT ARRAY(SELECT grantee::bigint FROM aclexplode(acl) WHERE privilege_type = privilege)
 $$;
 
--- The policies that limit reading. The condition stands for the parsed expression, and the spelling for all else that its text depends on.
+-- The policies that limit reading. The condition stands for the parsed expression, and the spelling for the names in
+-- its text that the mirror cannot bind. Once either changes, an earlier text must not be used.
 CREATE OR REPLACE FUNCTION @mirror@.read_policies () RETURNS TABLE (id oid, relation oid, name text, permissive boolean, roles oid[], condition text, spelling text) LANGUAGE sql STABLE AS $$
   SELECT p.oid, polrelid, polname::text, polpermissive, polroles, md5(polqual::text), md5(concat(settings, (
     SELECT string_agg(CASE refclassid
-      WHEN 'pg_class'::regclass THEN (SELECT concat(relnamespace, relname, CASE WHEN strpos(polqual::text, ':varattno 0 ') > 0
+      WHEN 'pg_class'::regclass THEN (SELECT concat(CASE WHEN relkind = 'c' OR strpos(polqual::text, ':varattno 0 ') > 0
         THEN (SELECT sum(xmin::text::bigint) FROM pg_attribute WHERE attrelid = refobjid) END) FROM pg_class WHERE oid = refobjid)
       ELSE concat(pg_describe_object(refclassid, refobjid, 0), (
         SELECT sum(e.xmin::text::bigint) FROM pg_type t JOIN pg_enum e ON enumtypid IN (t.oid, t.typelem) WHERE t.oid = refobjid)) END,

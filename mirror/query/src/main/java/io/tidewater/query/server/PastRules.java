@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import io.tidewater.base.Position;
 import io.tidewater.dialect.AccessBasis;
-import io.tidewater.dialect.Actor;
-import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Codecs;
@@ -14,7 +12,7 @@ import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
-import io.tidewater.query.system.Mirrored;
+import io.tidewater.query.system.Redefinitions;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.AsOf;
@@ -24,12 +22,9 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.SourceFunction;
-import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -70,7 +65,7 @@ final class PastRules {
         if (basis.policiesReadTables()) {
             throw refusal("a row security policy reads other tables");
         }
-        basis.loans().forEach(loan -> checkLoan(loan, query.plan().namespace(), rights, past, present));
+        basis.loans().forEach(loan -> checkLoan(loan, query.plan().namespace(), rights));
         if (ChoiceMarks.differ(past.database(), present.database())) {
             // Columns are known by their numbers, which another history of the source may have given to others.
             if (!query.requests().isEmpty()
@@ -84,49 +79,14 @@ final class PastRules {
         }
     }
 
-    /** Like a policy, what lends rows may decide only by the row itself, and only by its newest definition. */
-    private static void checkLoan(
-            AccessBasis.Loan loan, RelationNamespace namespace, Rights rights, Snapshot past, Snapshot present) {
-        List<AccessBasis.Read> tables = loan.reads().stream()
+    /** Like a policy, what lends rows may decide only by the row itself. */
+    private static void checkLoan(AccessBasis.Loan loan, RelationNamespace namespace, Rights rights) {
+        long tables = loan.reads().stream()
                 .filter(read -> namespace.mirrored(read.relation()) != null)
-                .toList();
-        if (tables.stream().allMatch(read -> needsNoLoan(read, namespace, rights))) {
-            return;
-        } else if (tables.size() > 1) {
+                .count();
+        if (tables > 1 && Redefinitions.lendsRows(loan, namespace, rights)) {
             throw refusal("a view or function combines tables that the user may not read itself");
         }
-        for (SourceFunction then : SourceFunction.all(past.database())) {
-            // A plan does not say which functions were written into it, so all count.
-            if (then.body().isPresent()
-                    && SourceFunction.find(present.database(), then.oid())
-                            .filter(then::equals)
-                            .isEmpty()) {
-                throw refusal("a view or function lends rows, and a function has been changed since");
-            }
-        }
-        for (AccessBasis.Read read : loan.reads()) {
-            if (read.relation() instanceof Relation.SourceView view && isRedefined(view, namespace, present)) {
-                throw refusal("view \"%s\" has been redefined since".formatted(view.name()));
-            }
-        }
-    }
-
-    private static boolean needsNoLoan(AccessBasis.Read read, RelationNamespace namespace, Rights rights) {
-        Mirrored table = Objects.requireNonNull(namespace.mirrored(read.relation()));
-        boolean isByOwnPolicies = read.reader().equals(Actor.SESSION)
-                && rights.grants().unrestricted().isEmpty();
-        return rights.allows(
-                table.schema(), table.feed() ? Rights.Use.FEED : isByOwnPolicies ? Rights.Use.QUERY : Rights.Use.WHOLE);
-    }
-
-    private static boolean isRedefined(Relation.SourceView view, RelationNamespace past, Snapshot present) {
-        return past.views().all().stream()
-                .filter(then -> then.heading().namespace().equals(view.schema())
-                        && then.heading().name().equals(view.name()))
-                .anyMatch(then -> !SourceView.find(present.database(), then.oid())
-                        .flatMap(SourceView::definition)
-                        .flatMap(SourceView.Definition::query)
-                        .equals(then.definition().flatMap(SourceView.Definition::query)));
     }
 
     private static PgException refusal(String where) {

@@ -92,6 +92,7 @@ final class QueryRunner implements AutoCloseable {
     private final SessionConventions conventions;
     private final DescriptionGate description;
     private final SessionRights rights;
+    private final Coexistence coexistence;
     private final Sessions.Entry activity;
     private final RecentQueries recent;
     private final SessionTenants tenants;
@@ -112,6 +113,7 @@ final class QueryRunner implements AutoCloseable {
         rights = new SessionRights(shared.users(), client, environment, reads::checkWanted);
         conventions = new SessionConventions(
                 client, Description.isAwaited(shared.context().config()), rights::startingSettings);
+        coexistence = new Coexistence(shared, reads, views);
         description = new DescriptionGate(shared.context(), reads);
         description.awaitFirstSnapshot(client.user());
         reads.latest().ifPresent(this::follow);
@@ -335,7 +337,8 @@ final class QueryRunner implements AutoCloseable {
             if (snapshot != null) {
                 description.check(snapshot, query.query());
             }
-            Translated translated = current(enter(Optional.ofNullable(snapshot).or(reads::likely)), query);
+            Optional<Snapshot> defining = Optional.ofNullable(snapshot).or(reads::likely);
+            Translated translated = current(enter(defining), query);
             QueryPlan plan = translated.plan();
             if (snapshot == null && !plan.readsOnlyNodeState()) {
                 throw new NeedsPosition();
@@ -350,6 +353,11 @@ final class QueryRunner implements AutoCloseable {
                     companion.temporaryRelations(),
                     snapshot,
                     reads);
+            defining.ifPresent(at -> coexistence.require(
+                    plan,
+                    conventions.meaning().rights(),
+                    at,
+                    others -> isSameUnder(others, conventions.meaning(), query, plan)));
             long workNanos = environment.nanoTime();
             Execution execution = scope.execution(values, transactionStart, messageArrival, runs);
             // A rehearsal is to warm this node.

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * that role is checked again for each statement, so that revoking a membership reaches a pool's open connections.
  */
 final class SessionRights {
-    /** Enough for capture's next look at the source, and for that to reach this node. */
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
-
     private static final Duration POLL = Duration.ofMillis(20);
 
     /** A role is checked apart, a client's encoding is settled at its login, and only a grant here says who may write own views. */
@@ -195,7 +192,7 @@ final class SessionRights {
             try {
                 return step.get();
             } catch (PgException e) {
-                if (Denials.isAboutUnknown(e) && environment.nanoTime() - start < PATIENCE.toNanos()) {
+                if (environment.nanoTime() - start < Denials.patienceWith(e).toNanos()) {
                     checkWanted.run();
                     environment.sleep(POLL);
                 } else if (e.state() == SqlState.INSUFFICIENT_PRIVILEGE && mayAskStore && !before.owner()) {

@@ -5,15 +5,25 @@ import io.tidewater.base.Settings;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.access.Rights.Denial;
+import java.time.Duration;
 
 /** The errors of those who may not read something. */
 public final class Denials {
+    /** Enough for capture's next look at the source, and for that to reach this node. */
+    private static final Duration NEXT_LOOK = Duration.ofSeconds(5);
+
+    /** Enough for a round of apply. */
+    private static final Duration NEXT_POSITION = Duration.ofSeconds(15);
+
     /** The cause of an error that the next record of the source's access is expected to end. */
     private static final class RecordAwaited extends Exception {
         private static final long serialVersionUID = 1;
 
-        RecordAwaited() {
+        private final Duration patience;
+
+        RecordAwaited(Duration patience) {
             super(null, null, false, false);
+            this.patience = patience;
         }
     }
 
@@ -46,7 +56,7 @@ public final class Denials {
         return new PgException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "this node does not know " + what + " at the source",
-                        new RecordAwaited())
+                        new RecordAwaited(NEXT_LOOK))
                 .withHint("Try again in a few seconds. If it lasts, see `tidewater status`.");
     }
 
@@ -55,7 +65,17 @@ public final class Denials {
         return new PgException(
                 SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                 "role \"%s\" does not exist at the source".formatted(name),
-                new RecordAwaited());
+                new RecordAwaited(NEXT_LOOK));
+    }
+
+    /** @param mayPass whether the mirror's progress can end it */
+    public static PgException redefined(String what, boolean mayPass) {
+        return new PgException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        what + " has been changed at the source since this position",
+                        new RecordAwaited(mayPass ? NEXT_POSITION : Duration.ZERO))
+                .withDetail("Its earlier form could show what the present privileges and policies withhold.")
+                .withHint("Read a later position.");
     }
 
     public static PgException lapsed() {
@@ -66,8 +86,8 @@ public final class Denials {
                         .formatted(Settings.QUERY_SOURCE_ACCESS_TIMEOUT.name()));
     }
 
-    /** Whether it is worth a short wait. */
-    public static boolean isAboutUnknown(PgException error) {
-        return Throwables.getRootCause(error) instanceof RecordAwaited;
+    /** How long it is worth waiting for the error to pass. */
+    public static Duration patienceWith(PgException error) {
+        return Throwables.getRootCause(error) instanceof RecordAwaited awaited ? awaited.patience : Duration.ZERO;
     }
 }

@@ -18,6 +18,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceServer;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
 import java.util.List;
@@ -108,7 +109,11 @@ final class MirroredFunctions {
 
             @Override
             public List<Relation.Bound> inputs(SourceFunction function) {
-                return MirroredViews.inputsToBind(function.body().orElseThrow().definition()).stream()
+                SourceView.Definition definition = function.body().orElseThrow().definition();
+                if (!views.hasRowTypesOf(definition, newest::function)) {
+                    throw FunctionCatalog.outdated(function);
+                }
+                return MirroredViews.inputsToBind(definition).stream()
                         .map(input -> views.bind(
                                 input,
                                 reason -> FunctionCatalog.refusal(function, reason),

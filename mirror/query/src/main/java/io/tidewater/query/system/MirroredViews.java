@@ -1,13 +1,18 @@
 package io.tidewater.query.system;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.RoleCatalogs;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Rights;
@@ -28,8 +33,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The source's views, each tied to the present names of what it reads. */
 public final class MirroredViews {
@@ -44,7 +51,11 @@ public final class MirroredViews {
     /** A relation keeps its old name until capture can describe it again, and another may have taken that by then. */
     private final Multiset<Relation.Name> takenNames = HashMultiset.create();
 
+    private final Attributes database;
+    private final Supplier<Map<QualifiedName, List<String>>> labels = Suppliers.memoize(this::findLabels);
+
     MirroredViews(List<TableSchema> mirroredTables, Attributes database) {
+        this.database = database;
         mirroredTables.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> tables.put(oid, table)));
         for (SourceView view : SourceView.all(database)) {
             byOid.put(view.oid(), view);
@@ -75,6 +86,17 @@ public final class MirroredViews {
         return Optional.ofNullable(tables.get(oid));
     }
 
+    Optional<SourceView> view(long oid) {
+        return Optional.ofNullable(byOid.get(oid));
+    }
+
+    private Optional<QualifiedName> nameOf(long oid) {
+        return view(oid)
+                .map(view -> new QualifiedName(
+                        view.heading().namespace(), view.heading().name()))
+                .or(() -> table(oid).map(table -> new QualifiedName(table.namespace(), table.name())));
+    }
+
     boolean isGranted(SourceView view, Rights rights) {
         return denial(view, rights).isEmpty();
     }
@@ -90,7 +112,11 @@ public final class MirroredViews {
 
     Rights.Target target(SourceView view, SourceAccess access) {
         return new Rights.Target(
-                view.id(), view.heading().namespace(), Optional.of(view.oid()), restriction(view, access));
+                view.id(),
+                view.heading().namespace(),
+                view.heading().name(),
+                Optional.of(view.oid()),
+                restriction(view, access));
     }
 
     /** The present names of the columns of a table or view, by their numbers at the source. */
@@ -104,8 +130,9 @@ public final class MirroredViews {
         for (Deque<Long> next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
             long oid = next.pop();
             SourceView inner = byOid.get(oid);
-            Optional<String> found = access.relation(oid)
-                    .flatMap(RelationAccess::restriction)
+            Optional<String> found = nameOf(oid)
+                    .flatMap(name -> access.restriction(oid, name.schema(), name.name()))
+                    .or(() -> access.relation(oid).flatMap(RelationAccess::restriction))
                     .or(() -> inner == null ? table(oid).flatMap(Grants::restriction) : ownRestriction(inner));
             if (found.isPresent()) {
                 return found;
@@ -136,7 +163,9 @@ public final class MirroredViews {
     /** @throws PgException unless the mirror has all that it takes to give the source's answer */
     Relation.SourceView relation(SourceView view) {
         SourceView.Heading heading = view.heading();
-        SourceView.Definition definition = view.definition().orElseThrow(() -> outdated(view));
+        SourceView.Definition definition = view.definition()
+                .filter(it -> hasRowTypesOf(it, _ -> Optional.empty()))
+                .orElseThrow(() -> outdated(view));
         if (definition.ownRoutine().isPresent()) {
             throw refusal(
                     view, "it uses the source's own " + definition.ownRoutine().get());
@@ -199,6 +228,74 @@ public final class MirroredViews {
         return bind(input, reason -> refusal(view, reason), () -> outdated(view));
     }
 
+    /**
+     * Whether the rows that a printed text gets as values have the columns that they had then, apart from added ones. Unlike those
+     * of a table that it reads, the text tells such columns by their places or their names alone.
+     *
+     * @param newer finds the functions that this position may lack
+     */
+    boolean hasRowTypesOf(SourceView.Definition text, LongFunction<Optional<SourceFunction>> newer) {
+        boolean selectsFields = text.query().filter(sql -> sql.contains(").")).isPresent();
+        Set<Long> returned = text.calls().stream()
+                .flatMap(call -> SourceFunction.find(database, call.oid()).or(() -> newer.apply(call.oid())).stream())
+                .flatMap(function -> function.sql().stream())
+                .map(sql -> sql.result().relation())
+                .collect(Collectors.toSet());
+        return text.inputs().stream()
+                .filter(input -> selectsFields || returned.contains(input.oid()))
+                .allMatch(input -> names(input.oid()).stream()
+                        .allMatch(now -> beginAlike(input, withExcluded(input.oid(), now.columns()))));
+    }
+
+    /** Whether the enums of the tables have each label that a printed text names, which it does as {@code 'label'::schema.type}. */
+    boolean hasLabelsOf(String text) {
+        List<Token> tokens = Lexer.tokenize(text);
+        return IntStream.range(0, tokens.size() - 5)
+                .filter(i -> tokens.get(i).kind() == Token.Kind.STRING
+                        && tokens.get(i + 1).isSymbol("::")
+                        && tokens.get(i + 3).isSymbol(".")
+                        && !tokens.get(i + 5).isSymbol("["))
+                .allMatch(i -> labelsOf(
+                                tokens.get(i + 2).text(), tokens.get(i + 4).text())
+                        .stream()
+                        .allMatch(labels -> labels.contains(tokens.get(i).text())));
+    }
+
+    /** Empty unless a column has that enum. */
+    Optional<List<String>> labelsOf(String schema, String type) {
+        return Optional.ofNullable(labels.get().get(new QualifiedName(schema, type)));
+    }
+
+    private Map<QualifiedName, List<String>> findLabels() {
+        Map<QualifiedName, List<String>> found = new HashMap<>();
+        tables.values().stream()
+                .flatMap(table -> table.columns().stream())
+                .map(column -> SqlType.of(column.type()).scalar())
+                .forEach(type -> {
+                    if (type.identity() instanceof UserType user && user.isEnum()) {
+                        found.putIfAbsent(new QualifiedName(user.schema(), user.typeName()), type.labels());
+                    }
+                });
+        return found;
+    }
+
+    private static boolean beginAlike(SourceView.Input then, Map<Integer, String> now) {
+        return Streams.zip(
+                        then.columns().stream(),
+                        new TreeMap<>(now).entrySet().stream(),
+                        (column, present) -> present.equals(Map.entry(column.number(), column.name())))
+                .allMatch(Boolean::booleanValue);
+    }
+
+    private Map<Integer, String> withExcluded(long oid, Map<Integer, String> present) {
+        Map<Integer, String> all = new HashMap<>(present);
+        table(oid)
+                .ifPresent(table -> new Mirrored(table, false)
+                        .excludedColumns()
+                        .forEach(column -> all.put(column.id(), column.name())));
+        return all;
+    }
+
     /** What a policy or a function reads, without the catalogs of roles, whose names never change. */
     static List<SourceView.Input> inputsToBind(SourceView.Definition definition) {
         return definition.inputs().stream()
@@ -232,14 +329,11 @@ public final class MirroredViews {
             Map<Integer, String> present,
             Function<String, PgException> refusal,
             Supplier<PgException> outdated) {
-        Map<Integer, String> all = new HashMap<>(present);
-        table(input.oid())
-                .ifPresent(table -> new Mirrored(table, false)
-                        .excludedColumns()
-                        .forEach(column -> all.put(column.id(), column.name())));
         if (input.whole()
-                && !all.equals(input.columns().stream()
-                        .collect(Collectors.toMap(SourceView.InputColumn::number, SourceView.InputColumn::name)))) {
+                && !withExcluded(input.oid(), present)
+                        .equals(input.columns().stream()
+                                .collect(Collectors.toMap(
+                                        SourceView.InputColumn::number, SourceView.InputColumn::name)))) {
             throw outdated.get();
         }
         for (SourceView.InputColumn column : input.columns()) {

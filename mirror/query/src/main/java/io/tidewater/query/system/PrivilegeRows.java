@@ -184,7 +184,7 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
             return;
         }
         RoleRights role = rights.role().orElseThrow();
-        RelationAccess access = target.oid().flatMap(rights.access()::relation).orElseThrow();
+        RelationAccess access = rights.ruleOf(target).orElseThrow();
         for (int place = 0; place <= columns.size(); place++) {
             boolean closed =
                     place == 0 ? !role.mayReadWhole(access) : !role.mayReadColumn(access, columns.get(place - 1));

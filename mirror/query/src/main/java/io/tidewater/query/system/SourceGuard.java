@@ -202,6 +202,10 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         String text = condition
                 .query()
                 .orElseThrow(() -> refusal.apply(condition.omission().orElseThrow()));
+        if (!namespace.views().hasRowTypesOf(condition, rights.access().definitions()::function)
+                || !namespace.views().hasLabelsOf(text)) {
+            throw Denials.unknown("the new " + what);
+        }
         List<SourceView.Input> read = MirroredViews.inputsToBind(condition);
         List<Relation.Bound> inputs = read.stream()
                 .map(input -> namespace.views().bind(input, refusal, () -> Denials.unknown("the new " + what)))
@@ -230,8 +234,6 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
                 : namespace
                         .target(QualifiedName.of(relation), rights.access())
                         .map(target -> new Guarded(
-                                (isView ? "view " : "table ") + relation.name(),
-                                target,
-                                target.oid().flatMap(rights.access()::relation)));
+                                (isView ? "view " : "table ") + relation.name(), target, rights.ruleOf(target)));
     }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
  *   <li>Anyone else needs a grant here. A user that is {@linkplain Grants#asSource as at the source} needs one only for feeds.
  *   <li>Such a user, and any user of a table or view with a restriction, also needs the privileges of a role at the source,
  *       and reads by that role's policies. Only {@link Grants#unrestricted} lifts that.
+ *   <li>What the source has dropped is no more open than what has taken its name.
  *   <li>What the record does not know yet is closed. So is all that goes by a record which has lapsed.
  * </ol>
  *
@@ -36,10 +37,14 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
      * @param id what grants know it by
      * @param restriction one that is on it or behind it, whatever the record says of it
      */
-    public record Target(int id, String schema, Optional<Long> oid, Optional<String> restriction) {
+    public record Target(int id, String schema, String name, Optional<Long> oid, Optional<String> restriction) {
         public static Target of(TableSchema table) {
             return new Target(
-                    Grants.firstId(table), table.namespace(), SourceView.oidOf(table), Grants.restriction(table));
+                    Grants.firstId(table),
+                    table.namespace(),
+                    table.name(),
+                    SourceView.oidOf(table),
+                    Grants.restriction(table));
         }
     }
 
@@ -107,7 +112,7 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         } else if (isUnrestricted(target)) {
             return Optional.empty();
         }
-        Optional<RelationAccess> relation = target.oid().flatMap(access::relation);
+        Optional<RelationAccess> relation = ruleOf(target);
         if (relation.isEmpty()) {
             return access.exists() || goesBySource(target) ? Optional.of(new Denial.Unknown()) : Optional.empty();
         } else if (!goesBySource(target)) {
@@ -117,7 +122,18 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         }
         return role.isEmpty()
                 ? Optional.of(new Denial.NoRole(restriction(target)))
-                : denial(role.get(), relation.get(), use);
+                : denial(role.get(), relation.get(), use)
+                        .or(() -> target.oid()
+                                .flatMap(oid -> access.successor(oid, target.schema(), target.name()))
+                                .flatMap(next -> denialBySuccessor(role.get(), next, relation.get(), use)));
+    }
+
+    /** What the source says of it. */
+    public Optional<RelationAccess> ruleOf(Target target) {
+        return target.oid()
+                .flatMap(oid -> target.restriction().isPresent()
+                        ? access.relation(oid)
+                        : access.relation(oid, target.schema(), target.name()));
     }
 
     /** Whether the role's privileges and policies hold for it. */
@@ -130,8 +146,7 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
     /** What hides part of it from some roles. */
     public Optional<String> restriction(Target target) {
         return target.oid()
-                .flatMap(access::relation)
-                .flatMap(RelationAccess::restriction)
+                .flatMap(oid -> access.restriction(oid, target.schema(), target.name()))
                 .or(target::restriction);
     }
 
@@ -140,8 +155,7 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         return !grants.asSource()
                 || isUnrestricted(target)
                 || role.isEmpty()
-                || target.oid().flatMap(access::relation).stream()
-                        .allMatch(relation -> role.get().mayUseSchema(relation.schema()));
+                || ruleOf(target).stream().allMatch(relation -> role.get().mayUseSchema(relation.schema()));
     }
 
     private boolean isGranted(Target target, Use use) {
@@ -152,6 +166,15 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
 
     private boolean isUnrestricted(Target target) {
         return grants.unrestricted().contains(target.id());
+    }
+
+    private Optional<Denial> denialBySuccessor(
+            RoleRights reader, RelationAccess successor, RelationAccess dropped, Use use) {
+        if (grants.asSource() && !reader.mayUseSchema(successor.schema()) && successor.schema() != dropped.schema()) {
+            return Optional.of(new Denial.NotGranted());
+        }
+        return denial(reader, successor, use)
+                .or(() -> Optional.of(new Denial.Unknown()).filter(_ -> !reader.readsAsMuch(successor, dropped)));
     }
 
     private Optional<Denial> denial(RoleRights reader, RelationAccess relation, Use use) {

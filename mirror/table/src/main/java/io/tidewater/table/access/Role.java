@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * A role of the source.
  *
- * @param hasHadLogin whether any look has found it with {@code LOGIN}
+ * @param hasHadLogin whether any look has found it with {@code LOGIN}, or with a password
  * @param hasExpired whether its {@code VALID UNTIL} has passed
  * @param mayConnect whether it has {@code CONNECT} on the mirrored database
  * @param connectionLimit -1 for none

@@ -2,6 +2,7 @@ package io.tidewater.table.access;
 
 import com.google.common.base.Suppliers;
 import io.tidewater.table.schema.SourceRole;
+import io.tidewater.table.schema.SourceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -107,6 +108,22 @@ public final class RoleRights {
                 : Optional.of(table.policies().stream()
                         .filter(policy -> isAmong(policy.roles()))
                         .toList());
+    }
+
+    /** Whether it may read all of one table or view that it could of another, were their rows the same. */
+    public boolean readsAsMuch(RelationAccess later, RelationAccess earlier) {
+        return mayReadWhole(later)
+                && (policies(later).isEmpty() || conditions(later).equals(conditions(earlier)));
+    }
+
+    private record Condition(boolean permissive, Optional<String> text) {}
+
+    private Optional<Set<Condition>> conditions(RelationAccess table) {
+        return policies(table)
+                .map(all -> all.stream()
+                        .map(policy -> new Condition(
+                                policy.permissive(), policy.condition().flatMap(SourceView.Definition::query)))
+                        .collect(Collectors.toSet()));
     }
 
     public boolean isAmong(Grantees grantees) {

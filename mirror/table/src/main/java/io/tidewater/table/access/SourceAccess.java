@@ -33,7 +33,11 @@ public final class SourceAccess {
         SCHEMA("schema."),
         RELATION("relation."),
         FUNCTION("function."),
-        BUILT_IN("built_in.");
+        BUILT_IN("built_in."),
+        RELATION_OUTLINE("relation_outline."),
+        FUNCTION_OUTLINE("function_outline."),
+        /** Of an enum or a composite type. */
+        TYPE_OUTLINE("type_outline.");
 
         private final String prefix;
 
@@ -55,8 +59,14 @@ public final class SourceAccess {
     /** The entry that names the database's history. Oids mean the same in two records only if it is the same. */
     public static final String IDENTITY = "identity";
 
+    /** The entry that marks a record as {@link #about} a snapshot of another history. It is never stored. */
+    private static final String OTHER_HISTORY = "other_history";
+
     /** The entry with what {@code ALTER DATABASE … SET} and {@code ALTER ROLE ALL SET} have given, by lower-case name. */
     public static final String SETTINGS = "settings";
+
+    /** The topic, within the record, of when each entry's object was found gone, in seconds since 1970. */
+    public static final String DROPPED = "dropped";
 
     /** @param users the roles with {@code USAGE} */
     public record Schema(String name, Grantees users) {}
@@ -73,11 +83,14 @@ public final class SourceAccess {
 
     public record Settings(Map<String, String> values) {}
 
+    private record Outlines(Map<Long, ObjectOutline> byOid, Map<Long, Long> oidsByName) {}
+
     private final Attributes entries;
     private final Definitions definitions;
     private final boolean hasLapsed;
     private final Supplier<SourceAccess> lapsed;
-    private final Supplier<SourceAccess> rolesAlone;
+    private final boolean knowsOids;
+    private final Supplier<SourceAccess> withoutOids;
     private final Supplier<String> digest = Suppliers.memoize(
             () -> Hashing.sha256().hashBytes(Json.bytes(attributes())).toString());
     private final Supplier<Map<Long, Role>> roles;
@@ -85,19 +98,17 @@ public final class SourceAccess {
     private final Supplier<Map<Long, Schema>> schemas;
     private final Supplier<Map<Long, BuiltIn>> builtIns;
     private final Map<Long, Optional<RelationAccess>> relations = new ConcurrentHashMap<>();
+    private final Map<Kind, Outlines> outlines = new ConcurrentHashMap<>();
     private final Map<Long, RoleRights> rights = new ConcurrentHashMap<>();
 
     private SourceAccess(Attributes entries, Definitions definitions, boolean hasLapsed) {
         this.entries = entries;
         this.definitions = definitions;
         this.hasLapsed = hasLapsed;
+        knowsOids = entries.get(OTHER_HISTORY).isEmpty();
         lapsed = Suppliers.memoize(() -> new SourceAccess(entries, definitions, true));
-        rolesAlone = Suppliers.memoize(() -> new SourceAccess(
-                Attributes.of(Maps.filterKeys(
-                        entries.values(),
-                        name -> !name.startsWith(Kind.RELATION.prefix) && !name.startsWith(Kind.FUNCTION.prefix))),
-                Definitions.NONE,
-                hasLapsed));
+        withoutOids = Suppliers.memoize(
+                () -> new SourceAccess(entries.with(OTHER_HISTORY, Optional.of("true")), Definitions.NONE, hasLapsed));
         roles = Suppliers.memoize(() -> all(Kind.ROLE, Role.class));
         rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(roles(), Role::name));
         schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));
@@ -143,10 +154,10 @@ public final class SourceAccess {
         return lapsed.get();
     }
 
-    /** What it says of a snapshot with these attributes. It knows no relation of one from before the source was restored. */
+    /** What it says of a snapshot with these attributes. Of one from before the source was restored, it knows objects only by their names. */
     public SourceAccess about(Attributes snapshot) {
         Optional<String> identity = identityIn(snapshot);
-        return identity.isEmpty() || identity.equals(entries.get(IDENTITY)) ? this : rolesAlone.get();
+        return identity.isEmpty() || identity.equals(entries.get(IDENTITY)) ? this : withoutOids.get();
     }
 
     /** See {@link #IDENTITY}. */
@@ -188,7 +199,64 @@ public final class SourceAccess {
 
     /** A table or view. Empty if it is newer than the record, or was dropped long before. */
     public Optional<RelationAccess> relation(long oid) {
-        return relations.computeIfAbsent(oid, _ -> parse(Kind.RELATION.entry(oid), RelationAccess.class));
+        return knowsOids ? entryOf(oid) : Optional.empty();
+    }
+
+    private Optional<RelationAccess> entryOf(long relation) {
+        return relations.computeIfAbsent(relation, _ -> parse(Kind.RELATION.entry(relation), RelationAccess.class));
+    }
+
+    /** The same, except that in place of one from another history stands its namesake, if nothing restricts that. */
+    public Optional<RelationAccess> relation(long oid, String schema, String name) {
+        return knowsOids
+                ? entryOf(oid)
+                : relationNamed(schema, name).filter(it -> it.restriction().isEmpty());
+    }
+
+    /** The table or view that has this name now. */
+    public Optional<RelationAccess> relationNamed(String schema, String name) {
+        return named(Kind.RELATION_OUTLINE, schema, name).flatMap(this::entryOf);
+    }
+
+    /** What has taken the name of a table or view that has been dropped. */
+    public Optional<RelationAccess> successor(long oid, String schema, String name) {
+        return isDropped(Kind.RELATION, oid) ? relationNamed(schema, name) : Optional.empty();
+    }
+
+    /** What hides part of a table or view, or of its {@link #successor}, from some roles. */
+    public Optional<String> restriction(long oid, String schema, String name) {
+        return relation(oid)
+                .flatMap(RelationAccess::restriction)
+                .or(() -> successor(oid, schema, name).flatMap(RelationAccess::restriction));
+    }
+
+    /** So is everything of another history. */
+    public boolean isDropped(Kind kind, long oid) {
+        return !knowsOids || entries.get(DROPPED + "." + kind.entry(oid)).isPresent();
+    }
+
+    /** Releases up to 0.5.0 recorded none. */
+    public boolean hasOutlines() {
+        return !outlines(Kind.RELATION_OUTLINE).byOid.isEmpty();
+    }
+
+    /** Empty if the object is newer than the record, or has been dropped. The oid must be of the record's own history. */
+    public Optional<ObjectOutline> outline(Kind kind, long oid) {
+        return Optional.ofNullable(outlines(kind).byOid.get(oid));
+    }
+
+    /** The oid of the object that has this name now. */
+    public Optional<Long> named(Kind kind, String schema, String name) {
+        return Optional.ofNullable(outlines(kind).oidsByName.get(ObjectOutline.nameOf(schema, name)));
+    }
+
+    private Outlines outlines(Kind kind) {
+        return outlines.computeIfAbsent(kind, _ -> {
+            Map<Long, ObjectOutline> byOid = all(kind, ObjectOutline.class);
+            Map<Long, Long> oids = new HashMap<>();
+            byOid.forEach((oid, outline) -> oids.put(outline.name(), oid));
+            return new Outlines(byOid, oids);
+        });
     }
 
     /** A function in SQL. Empty if it is newer than the record, or was dropped long before. */

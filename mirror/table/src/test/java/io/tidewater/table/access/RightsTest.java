@@ -21,9 +21,10 @@ import org.junit.jupiter.api.Test;
 class RightsTest {
     private static final long OID = 20_000;
     private static final Grants ALL = new Grants(Selection.ALL, Selection.ALL);
-    private static final Rights.Target ORDINARY = new Rights.Target(1, "public", Optional.of(OID), Optional.empty());
+    private static final Rights.Target ORDINARY =
+            new Rights.Target(1, "public", "t", Optional.of(OID), Optional.empty());
     private static final Rights.Target SECURED =
-            new Rights.Target(1, "public", Optional.of(OID), Optional.of("row security"));
+            new Rights.Target(1, "public", "t", Optional.of(OID), Optional.of("row security"));
 
     @Test
     void withoutARecordOnlyWhatNeedsNoRoleIsOpen() {

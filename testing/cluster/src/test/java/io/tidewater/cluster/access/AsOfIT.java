@@ -159,7 +159,10 @@ class AsOfIT {
                     "SELECT id FROM my_files WHERE to_jsonb(id) @@ '$ < 3'")) {
                 assertThatThrownBy(() -> asOf(bob, before, query))
                         .as(query)
-                        .hasMessageContaining("as_of cannot be used where");
+                        .hasMessageContaining(
+                                query.contains("narrowed")
+                                        ? "view \"narrowed\" has been changed"
+                                        : "as_of cannot be used where");
                 assertThat(asOf(owner, before, query)).as(query).containsExactly("2");
             }
             assertThat(rows(bob, "SELECT * FROM first_file a, first_file b")).containsExactly("1|1");
@@ -170,7 +173,7 @@ class AsOfIT {
                     "CREATE OR REPLACE FUNCTION is_open(id int) RETURNS boolean LANGUAGE sql STABLE RETURN id < 0");
             cluster.awaitPostgres();
             assertThatThrownBy(() -> rows(bob, "SELECT max(id) FROM open_files"))
-                    .hasMessageContaining("a function has been changed since");
+                    .hasMessageContaining("function \"is_open\" has been changed");
         }
     }
 

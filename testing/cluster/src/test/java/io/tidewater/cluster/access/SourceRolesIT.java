@@ -683,6 +683,41 @@ class SourceRolesIT {
     }
 
     @Test
+    void aViewOrFunctionThatIsMadeAgainAsItWasStaysReadableInAnOpenBlock() throws SQLException {
+        String create = """
+                CREATE VIEW remade AS SELECT pay FROM staff; GRANT SELECT ON remade TO analyst;
+                CREATE FUNCTION remade() RETURNS int SECURITY DEFINER RETURN (SELECT pay FROM staff)""";
+        change("CREATE ROLE analyst LOGIN; " + create);
+        try (Connection block = new MirrorUser(cluster, "analyst", "--as-source").connect("live")) {
+            update(block, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE remade");
+
+            change("DROP FUNCTION remade; DROP VIEW remade; " + create);
+
+            assertThat(outcome(block, "SELECT pay, remade() FROM remade")).isEqualTo("[100|100]");
+        }
+    }
+
+    @Test
+    void aColumnThatWasDroppedBeforeAGrantStaysClosed() throws SQLException {
+        change("""
+                CREATE ROLE early LOGIN; CREATE ROLE later LOGIN;
+                CREATE TABLE people AS SELECT 1 AS id, 'secret' AS ssn; GRANT SELECT ON people TO early""");
+        try (Connection early = new MirrorUser(cluster, "early", "--as-source").connect("live");
+                Connection later = new MirrorUser(cluster, "later", "--as-source").connect("live")) {
+            for (Connection block : List.of(early, later)) {
+                update(block, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE tickets");
+            }
+
+            change("ALTER TABLE people DROP ssn; GRANT SELECT ON people TO later");
+
+            assertThat(outcome(early, "TABLE people")).isEqualTo("[1|secret]");
+            assertThat(outcome(later, "SELECT id FROM people")).isEqualTo("[1]");
+            assertThat(outcome(later, "SELECT id FROM people WHERE ssn = 'secret'"))
+                    .isEqualTo("55000");
+        }
+    }
+
+    @Test
     void aPlainUserReadsWhatBothItsGrantsAndItsRoleAllow() throws SQLException {
         change("CREATE ROLE t1 LOGIN; GRANT SELECT (id, name) ON staff TO t1; CREATE VIEW everyone AS TABLE tickets");
         var user = new MirrorUser(cluster, "t1", "plain", "staff", "everyone");

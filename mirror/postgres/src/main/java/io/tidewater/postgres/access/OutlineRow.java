@@ -1,0 +1,70 @@
+package io.tidewater.postgres.access;
+
+import io.tidewater.table.access.ObjectOutline;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What the catalog says for an {@link ObjectOutline}.
+ *
+ * @param columns their names, with an empty one for each that has been dropped
+ */
+record OutlineRow(String schema, String name, List<String> columns, List<Long> parts, long stamp) {
+    /** Of a table, only its virtual columns have a definition. */
+    static final String OF_RELATIONS =
+            """
+            WITH relations AS MATERIALIZED (SELECT c.oid, relnamespace, relname, relkind, reloptions FROM %s),
+            columns AS MATERIALIZED (
+              SELECT attrelid, array_agg(CASE WHEN attisdropped THEN '' ELSE %s END ORDER BY attnum) AS names,
+                array_agg(attnum) FILTER (WHERE attgenerated = 'v') AS virtual
+              FROM pg_attribute WHERE attnum > 0 AND attrelid IN (SELECT oid FROM relations) GROUP BY attrelid)
+            SELECT c.oid::bigint, json_build_object('schema', %s, 'name', %s, 'stamp', 0,
+              'columns', CASE WHEN relkind = 'v' THEN '{}' ELSE coalesce(names, '{}') END,
+              'parts', CASE WHEN relkind = 'v' THEN ARRAY(
+                  SELECT hashtextextended(concat(xmin, reloptions, names) COLLATE "C", 0) FROM pg_rewrite WHERE ev_class = c.oid AND rulename = '_RETURN')
+                WHEN virtual IS NULL THEN '{}' ELSE ARRAY(
+                  SELECT hashtextextended(concat(adnum, adbin) COLLATE "C", 0) FROM pg_attrdef WHERE adrelid = c.oid AND adnum = ANY (virtual) ORDER BY adnum) END)
+            FROM relations c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN columns ON attrelid = c.oid""".formatted(AccessCatalog.OWN_RELATIONS, shown("attname"), shown("nspname"), shown("relname"));
+
+    /** A grant writes a function's row too, so its stamp alone cannot tell of a change. Nor does it tell of one in its result's fields. */
+    static final String OF_FUNCTIONS = """
+            SELECT p.oid::bigint, json_build_object('schema', %s, 'name', %s, 'columns', '[]'::json,
+              'stamp', CASE WHEN fields IS NULL THEN stamp ELSE 0 END,
+              'parts', ARRAY[hashtextextended(
+                (nspname, proname, prosrc, prosqlbody, prosecdef, proisstrict, proconfig, proargnames, proargdefaults, fields)::text COLLATE "C", 0)])
+            FROM (SELECT *, xmin::text::bigint AS stamp FROM %s) p JOIN pg_namespace n ON n.oid = pronamespace, LATERAL (
+              SELECT array_agg(attname ORDER BY attnum) FROM pg_type t JOIN pg_class c ON c.oid = typrelid JOIN pg_attribute ON attrelid = c.oid
+              WHERE t.oid = prorettype AND prorettype >= 16384 AND relkind = 'c') result(fields)""".formatted(shown("nspname"), shown("proname"), AccessCatalog.OWN_FUNCTIONS);
+
+    /** Labels may be values of an excluded column, so their writers stand for them. */
+    static final String OF_TYPES = """
+            SELECT t.oid::bigint, json_build_object('schema', %s, 'name', %s, 'columns', '[]'::json, 'stamp', 0, 'parts', ARRAY(
+              SELECT hashtextextended(part COLLATE "C", 0) FROM (
+                SELECT (nspname, typname)::text
+                UNION ALL SELECT (oid, xmin)::text FROM pg_enum WHERE enumtypid = t.oid
+                UNION ALL SELECT (attnum, attname)::text FROM pg_attribute WHERE attrelid = typrelid) parts(part) ORDER BY 1))
+            FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+            WHERE t.oid >= 16384 AND nspname !~ '^pg_temp' AND (typtype = 'e' OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c'))""".formatted(shown("nspname"), shown("typname"));
+
+    private static String shown(String name) {
+        return "CASE WHEN getdatabaseencoding() = 'UTF8' OR @mirror@.is_convertible(%s) THEN %1$s::text ELSE '?' END"
+                .formatted(name);
+    }
+
+    /** @param position one that has every commit which the look has seen */
+    ObjectOutline after(Optional<ObjectOutline> earlier, long position) {
+        return new ObjectOutline(
+                ObjectOutline.nameOf(schema, name),
+                columns.stream()
+                        .map(column -> column.isEmpty() ? 0 : ObjectOutline.columnOf(column))
+                        .toList(),
+                parts,
+                stamp,
+                Math.min(
+                        position,
+                        earlier.filter(known -> Set.copyOf(parts).containsAll(known.parts()))
+                                .map(ObjectOutline::since)
+                                .orElse(position)));
+    }
+}

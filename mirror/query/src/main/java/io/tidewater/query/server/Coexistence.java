@@ -1,0 +1,92 @@
+package io.tidewater.query.server;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.base.Work;
+import io.tidewater.follow.Database;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.query.system.Denials;
+import io.tidewater.query.system.Redefinitions;
+import io.tidewater.query.system.Redefinitions.Change;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.schema.Attributes;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Keeps a user's read from pairing the newest rights with definitions that the source has replaced since the read's position.
+ *
+ * <ol>
+ *   <li>If nothing that the plan uses has been redefined, the read is served.
+ *   <li>If part of a rule of access has, it is not.
+ *   <li>Otherwise it is served if the rights that went with the earlier definitions allowed the very same.
+ * </ol>
+ */
+final class Coexistence {
+    /** Snapshots share one set of attributes for as long as it holds, so identity will do. */
+    private static final LoadingCache<Attributes, SourceAccess> RECORDS = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .maximumSize(4)
+            .build(SourceAccess::of);
+
+    /** For each plan, the last rights that have passed. */
+    private static final Cache<QueryPlan, Rights> PASSED =
+            Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
+    private final Shared shared;
+    private final SessionReads reads;
+    private final SessionViews views;
+
+    Coexistence(Shared shared, SessionReads reads, SessionViews views) {
+        this.shared = shared;
+        this.reads = reads;
+        this.views = views;
+    }
+
+    /** @param isSameUnder whether other rights give the same result */
+    @SuppressWarnings("ReferenceEquality") // Equal rights are nearly always one object.
+    void require(QueryPlan plan, Rights rights, Snapshot read, Predicate<Rights> isSameUnder) {
+        if (!rights.grants().owner() && rights.access().exists() && PASSED.getIfPresent(plan) != rights) {
+            check(plan, rights, read, isSameUnder);
+            PASSED.put(plan, rights);
+        }
+    }
+
+    private void check(QueryPlan plan, Rights rights, Snapshot read, Predicate<Rights> isSameUnder) {
+        Snapshot newest = shared.mirror().latest(Database.LIVE).orElse(read);
+        var live = new Redefinitions.At(
+                newest.position().value(), shared.translations().namespace(newest, views.seen()));
+        var then = new Redefinitions.At(read.position().value(), plan.namespace());
+        List<Change> changes =
+                Redefinitions.in(plan.translation(), rights, then, live.position() > then.position() ? live : then);
+        if (changes.isEmpty()) {
+            return;
+        }
+        if (changes.stream().noneMatch(Change::decidesRows)) {
+            SourceAccess record = RECORDS.get(read.database());
+            var former = new Rights(
+                    rights.grants(),
+                    record,
+                    rights.role().flatMap(role -> record.role(role.role().name())));
+            if (gaveTheSame(former, isSameUnder)
+                    && Redefinitions.in(plan.translation(), former, then, then).isEmpty()) {
+                return;
+            }
+        }
+        throw Denials.redefined(
+                changes.getFirst().what(), !reads.isPinned() || changes.stream().allMatch(Change::isAhead));
+    }
+
+    private static boolean gaveTheSame(Rights former, Predicate<Rights> isSameUnder) {
+        try {
+            return isSameUnder.test(former);
+        } catch (PgException _) {
+            Work.check();
+            return false;
+        }
+    }
+}
