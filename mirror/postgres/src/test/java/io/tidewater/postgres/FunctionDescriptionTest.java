@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import java.util.List;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
@@ -42,6 +44,43 @@ class FunctionDescriptionTest extends OnEachVersion {
         Snapshot published = rig.settled();
         assertThat(published.database().values().toString()).doesNotContain("private");
         assertThat(text(published, "harmless")).isPresent();
+    }
+
+    @Test
+    void aQuotedBodyThatUsesAWholeRowWithAnExcludedColumnStaysOut() {
+        List<String> whole = List.of(
+                "SELECT count(*) FROM people p WHERE p IS NOT NULL",
+                "SELECT count(*) FROM public.People /* all */ AS \"P\" WHERE \"P\"::text ~ '--'",
+                "SELECT count(people) FROM people",
+                "SELECT count(*) FROM teams, people WHERE people IS NULL",
+                "SELECT count(x) FROM (SELECT 1, people x FROM people) s",
+                "SELECT count(to_jsonb(p.*)) FROM people p",
+                "SELECT count(*) FROM (SELECT DISTINCT * FROM people) s",
+                "SELECT count(DISTINCT s) FROM (TABLE people) s",
+                "SELECT count(b) FROM people p (a, b)",
+                "SELECT count(*) FROM people NATURAL JOIN teams");
+        List<String> named = List.of(
+                "SELECT count(*) FROM people WHERE id * 2 > 1",
+                "SELECT count(p.id) FROM people p JOIN people AS q ON q.id = p.id -- people, p",
+                "SELECT count(people.id) FROM teams, people",
+                "SELECT count(*) FROM people WHERE EXISTS (SELECT * FROM people WHERE id = 1)",
+                "SELECT count(t) FROM teams t, people p");
+        List<String> bodies = Stream.concat(whole.stream(), named.stream()).toList();
+        rig.sql("""
+                CREATE TABLE people (id int PRIMARY KEY, ssn text); CREATE TABLE teams (id int PRIMARY KEY);
+                CREATE FUNCTION handed_on() RETURNS SETOF people LANGUAGE sql AS 'SELECT * FROM people WHERE id > 1';
+                CREATE FUNCTION of_field(p people) RETURNS int LANGUAGE sql AS 'SELECT p.id + $1.id';
+                CREATE FUNCTION of_row(p people) RETURNS bool LANGUAGE sql AS 'SELECT $1 IS NULL'""");
+        bodies.forEach(body -> rig.sql(
+                "CREATE FUNCTION f%d() RETURNS bigint LANGUAGE sql AS $$%s$$".formatted(bodies.indexOf(body), body)));
+        rig.set("source.exclude_columns", "public.people.ssn");
+        rig.start();
+
+        Snapshot published = rig.settled();
+        assertThat(bodies).filteredOn(body -> text(published, "f" + bodies.indexOf(body)).isPresent()).isEqualTo(named);
+        assertThat(List.of("handed_on", "of_field", "of_row"))
+                .filteredOn(name -> text(published, name).isPresent())
+                .containsExactly("handed_on", "of_field");
     }
 
     @Test

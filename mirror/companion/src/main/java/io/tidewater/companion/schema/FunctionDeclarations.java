@@ -1,5 +1,8 @@
 package io.tidewater.companion.schema;
 
+import io.tidewater.pgsql.lexer.Token;
+import com.google.common.base.Ascii;
+import io.tidewater.dialect.TuningSettings;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.stream.Collectors.joining;
@@ -28,9 +31,6 @@ import java.util.stream.Stream;
 
 /** The source's functions. All overloads of a name are declared, so that PostgreSQL chooses as the source does. */
 final class FunctionDeclarations {
-    private static final Pattern HARMLESS_SETTING = Pattern.compile(
-            "search_path|work_mem|jit.*|enable_.*|.*_cost|.*_timeout|plan_cache_mode|.*_collapse_limit|max_parallel.*|client_min_messages");
-
     private final Excerpt excerpt;
     private final Map<ObjectName, List<SourceFunction>> callable = new HashMap<>();
     private final Set<List<Object>> bodiesRead = new HashSet<>();
@@ -62,6 +62,22 @@ final class FunctionDeclarations {
             throw new Declined("the domain of a column may decide among the functions called "
                     + overloadedByDomain.iterator().next());
         }
+        var all = new SqlText("", excerpt.tokens().toList());
+        callable.values().stream()
+                .flatMap(List::stream)
+                .flatMap(function -> function.sql().orElseThrow().settings().keySet().stream())
+                .filter(setting -> all.words().anyMatch(index -> mayRead(all, index, setting)))
+                .findFirst()
+                .ifPresent(setting -> {
+                    throw new Declined("current_setting may ask for " + setting + ", which a function sets");
+                });
+    }
+
+    /** The companion's {@code current_setting} has only the session's values. */
+    private static boolean mayRead(SqlText text, int index, String setting) {
+        Token name = text.at(index + 2);
+        boolean isAnother = name.kind() == Token.Kind.STRING && !setting.startsWith(Ascii.toLowerCase(name.text()));
+        return text.at(index).text().equals("current_setting") && text.isCall(index) && !isAnother;
     }
 
     Optional<Declaration> of(ObjectName name) {
@@ -159,7 +175,7 @@ final class FunctionDeclarations {
         FunctionCatalog all = excerpt.source.functions();
         return body.omission()
                 .or(() -> function.sql().get().settings().keySet().stream()
-                        .filter(HARMLESS_SETTING.asMatchPredicate().negate())
+                        .filter(setting -> !setting.equals("search_path") && !TuningSettings.include(setting))
                         .findFirst()
                         .map(setting -> "it sets " + setting))
                 .or(() -> textOf(function).obstacle())

@@ -1,5 +1,6 @@
 package io.tidewater.companion.schema;
 
+import java.util.Set;
 import com.google.common.base.Ascii;
 import io.tidewater.pgsql.lexer.Token;
 import java.util.Optional;
@@ -7,10 +8,25 @@ import java.util.Optional;
 /** The body of a function in SQL or PL/pgSQL. */
 record FunctionText(SqlText text, boolean procedural) {
     /** The source may not raise these where the companion does, so no handler may turn them into an answer. */
-    private static final String FIRST_HANDLER =
-            "EXCEPTION WHEN undefined_table OR undefined_function OR undefined_object OR undefined_column"
-                    + " OR wrong_object_type OR insufficient_privilege OR invalid_schema_name OR feature_not_supported"
-                    + " OR read_only_sql_transaction OR insufficient_resources THEN RAISE;";
+    private static final String FIRST_HANDLER = "EXCEPTION WHEN undefined_table OR undefined_function OR undefined_column"
+            + " OR wrong_object_type OR invalid_schema_name OR feature_not_supported"
+            + " OR read_only_sql_transaction OR insufficient_resources THEN RAISE;";
+
+    /** Of the objects that can be missing, only an application's setting is sure to be missing at the source too. */
+    private static final String START_OF_HANDLER = """
+        THEN IF SQLSTATE = '42501' THEN \
+        RAISE feature_not_supported USING MESSAGE = 'a function cannot catch this error here: ' || SQLERRM; \
+        ELSIF SQLSTATE = '42704' AND SQLERRM NOT LIKE 'unrecognized configuration parameter "%.%' THEN RAISE; END IF;""";
+
+    /** The conditions that cover one of those two errors. */
+    private static final Set<String> DOUBTFUL = Set.of(
+            "others",
+            "syntax_error_or_access_rule_violation",
+            "42000",
+            "insufficient_privilege",
+            "42501",
+            "undefined_object",
+            "42704");
 
     /** Why the companion cannot run it. */
     Optional<String> obstacle() {
@@ -61,11 +77,25 @@ record FunctionText(SqlText text, boolean procedural) {
     }
 
     String forCompanion() {
-        return SqlText.of(text.replacing(index -> Optional.of(FIRST_HANDLER)
-                        .filter(_ -> procedural
-                                && text.isKeyword(index, "exception")
-                                && text.isKeyword(index + 1, "when")
-                                && text.at(index - 1).isSymbol(";"))))
-                .forCompanion();
+        return SqlText.of(text.replacing(index -> procedural ? guarded(index) : Optional.empty())).forCompanion();
+    }
+
+    private Optional<String> guarded(int index) {
+        if (text.isKeyword(index, "exception") && text.isKeyword(index + 1, "when") && text.at(index - 1).isSymbol(";")) {
+            return Optional.of(FIRST_HANDLER);
+        }
+        return Optional.of(START_OF_HANDLER).filter(_ -> text.isKeyword(index, "then") && startsDoubtfulHandler(index));
+    }
+
+    private boolean startsDoubtfulHandler(int then) {
+        boolean isDoubtful = false;
+        int index = then;
+        do {
+            isDoubtful |= DOUBTFUL.contains(text.at(index - 1).text());
+            index -= text.at(index - 1).isIdentifier() ? 2 : 3;
+        } while (text.isKeyword(index, "or"));
+        return isDoubtful
+                && text.isKeyword(index, "when")
+                && (text.at(index - 1).isSymbol(";") || text.isKeyword(index - 1, "exception", "then"));
     }
 }

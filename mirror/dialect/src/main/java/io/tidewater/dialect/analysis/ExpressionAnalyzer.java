@@ -440,6 +440,9 @@ final class ExpressionAnalyzer {
     void checkRivals(String name, List<Expr> arguments, boolean builtIn) {
         if (scope.arguments() == null) {
             analysis.catalog.requireBuiltIn(name, analysis.readers.caller());
+            if (name.equals("current_setting") && !arguments.isEmpty()) {
+                analysis.bodies.checkSettingRead(arguments.getFirst());
+            }
         }
         if (followsPath()) {
             Rivals.checkCall(functions, name, arguments, builtIn);

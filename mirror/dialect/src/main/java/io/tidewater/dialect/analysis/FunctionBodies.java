@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.dialect.TuningSettings;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.FunctionCatalog;
@@ -28,12 +30,9 @@ import java.util.stream.Stream;
 
 /** Enters the bodies of the source's functions: under their own names, search paths and roles. */
 final class FunctionBodies {
-    /** The settings that a function may set: the search path, {@code row_security}, and those that change no answer. */
-    private static final Pattern FOLLOWED = Pattern.compile(
-            "search_path|row_security|enable_.*|jit(_.*)?|.*_cost|.*_mem|.*_timeout"
-                    + "|.*_collapse_limit|(max|min)_parallel_.*|log_.*|plan_cache_mode|client_min_messages|effective_.*");
+    private static final Set<String> FOLLOWED = Set.of("search_path", "row_security");
 
-    private record Open(long function, Actor caller) {}
+    private record Open(long function, Actor caller, Set<String> settings) {}
 
     private final Analysis analysis;
     private final Deque<Open> open = new ArrayDeque<>();
@@ -80,6 +79,17 @@ final class FunctionBodies {
         }
     }
 
+    /** {@code current_setting} has only the session's values, and not those that a function sets while it runs. */
+    void checkSettingRead(Expr name) {
+        open.stream()
+                .flatMap(function -> function.settings().stream())
+                .filter(own -> !(name.constant() instanceof String wanted) || wanted.equalsIgnoreCase(own))
+                .findFirst()
+                .ifPresent(own -> {
+                    throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, "it may read " + own + ", which a function sets");
+                });
+    }
+
     /** @throws PgException unless the caller may call it, and its declaration leaves hope of inlining it */
     SourceFunction.Body callable(SourceFunction function) {
         obstacle(function).ifPresent(reason -> {
@@ -111,7 +121,7 @@ final class FunctionBodies {
     /** A function that sets the time zone which the session has anyway changes nothing. */
     private boolean isFollowed(Map.Entry<String, String> setting) {
         if (!setting.getKey().equals("timezone")) {
-            return FOLLOWED.matcher(setting.getKey()).matches();
+            return FOLLOWED.contains(setting.getKey()) || TuningSettings.include(setting.getKey());
         }
         return Stream.of(analysis.conventions.times(), analysis.conventions.literals())
                 .map(Conventions.Times::zone)
@@ -169,7 +179,7 @@ final class FunctionBodies {
     }
 
     private <T> T within(SourceFunction function, Supplier<T> part) {
-        var opened = new Open(function.oid(), analysis.readers.caller());
+        var opened = new Open(function.oid(), analysis.readers.caller(), function.sql().orElseThrow().settings().keySet());
         if (open.contains(opened)) {
             throw FunctionCatalog.refusal(function, "it calls itself");
         }

@@ -1,88 +1,71 @@
 package io.tidewater.dialect.analysis;
 
-import com.google.common.collect.Lists;
-import io.tidewater.dialect.ResultColumn;
-import io.tidewater.dialect.function.Casts;
-import io.tidewater.dialect.function.Choices;
-import io.tidewater.dialect.function.Coercion;
-import io.tidewater.dialect.function.TextForms;
-import io.tidewater.dialect.plan.Call;
-import io.tidewater.dialect.plan.Core;
-import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.syntax.Node;
-import io.tidewater.dialect.syntax.Procedure;
-import io.tidewater.dialect.syntax.Procedure.Step;
-import io.tidewater.dialect.syntax.Query;
-import io.tidewater.dialect.type.Kind;
-import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgsql.PgException;
-import io.tidewater.pgsql.SqlState;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
+import java.util.HashSet;
+import io.tidewater.dialect.rewrite.Junctions;
+import io.tidewater.dialect.syntax.Procedure;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.syntax.Query;
+import java.util.HashMap;
 import java.util.Set;
-import java.util.function.Function;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.type.SqlType;
+import java.util.Map;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.FunctionCatalog;
 import java.util.stream.Stream;
+import java.util.Collections;
+import io.tidewater.dialect.syntax.Procedure.Step;
 
 /**
- * Turns a body in PL/pgSQL into one expression or query, by following each of its paths. A variable stands for what was last
- * assigned to it on that path.
+ * Turns a body in PL/pgSQL into one expression or query, by way of its {@link Course}. Each step is analyzed once. A variable stands
+ * for what was last assigned to it, and where paths meet, for a choice among their values.
  */
 final class ProcedureInliner {
     private static final String FOUND = "found";
 
-    /** Gives a failing call a type. In a CASE's condition, DuckDB would compute that while it plans. */
-    private static final Operation FAILURE =
-            Operation.sql("failure", "CAST($0 AS $T)").computedBy(arguments -> arguments.get(0));
+    /** In a handler, these are PostgreSQL's own. */
+    private static final Set<String> OF_ERRORS = Set.of("sqlstate", "sqlerrm");
 
-    /** What a function gives, and how the results of its paths make one. */
-    private interface Results<T> {
-        /** Of a path that ends at this step. */
-        T ending(Step last, State state);
-
-        T either(Expr condition, T then, T otherwise);
-
-        /** PostgreSQL computes a variable's value there and then, so that can fail even if nothing reads it. */
-        T after(Expr value, T rest);
-
-        default T including(Rows returned, T rest) {
-            throw refusal("it uses RETURN QUERY in this place");
-        }
-    }
-
-    /**
-     * A place on a path.
-     *
-     * @param reached the conditions of the branches that lead there
-     */
-    private record State(Map<String, NamedValue> variables, List<Expr> reached) {
-        State with(NamedValue variable) {
-            Map<String, NamedValue> all = new HashMap<>(variables);
-            all.put(variable.name(), variable);
-            return new State(all, reached);
-        }
-
-        State where(Expr condition) {
-            return new State(variables, plus(reached, condition));
-        }
-    }
-
-    /** @param check true, unless the function fails */
-    private record Returned(Expr check, List<Rows> arms) {}
+    /** A variable's value is written out for each use, so it can double with each step. */
+    private static final int MAX_SIZE = 100_000;
 
     private final Analysis analysis;
+    private final Functions functions;
     private final Invocation call;
     private final Procedure body;
     private final DeclaredTypes types;
     private final Map<String, ResultColumn> declared = new HashMap<>();
     private final Set<String> records = new HashSet<>();
+    private final List<Rows> returned = new ArrayList<>();
+
+    /** Of the branch that is being followed. */
+    private List<Course.Event> events = new ArrayList<>();
+
+    private Place place = Place.START;
+
+    /** Some steps, and the place after them. */
+    private record Stretch(Course course, Place end) {}
 
     ProcedureInliner(Analysis analysis, Invocation call, Procedure body) {
         this.analysis = analysis;
-        this.call = call;
+        this.functions = analysis.functions;
+        this.call = call.with(call.arguments().stream()
+                .map(Checks::inFrontOfSets)
+                .toList());
         this.body = body;
         types = new DeclaredTypes(analysis);
     }
@@ -90,307 +73,325 @@ final class ProcedureInliner {
     Expr value() {
         if (call.returnsRows()) {
             throw refusal("it returns a row");
+        } else if (!outputs().isEmpty()) {
+            throw refusal("it has an OUT parameter");
         }
-        return run(new Values());
+        return outcome(Attempts.Fault.of(
+                        SqlState.FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                        "control reached end of function without RETURN")
+                .raised(functions, call.columns().getFirst().type()));
     }
 
     Rows rows() {
-        Returned all = run(new Sets());
+        Expr check = Checks.ofSet(outcome(Core.TRUE));
         List<NamedValue> nulls = call.columns().stream()
                 .map(column -> new NamedValue(column.name(), Expr.nothing(column.type())))
                 .toList();
-        return all.arms.stream()
-                .map(arm -> filtered(arm, all.check))
-                .reduce((left, right) -> open(analysis.queries.unionAll(left, right)))
-                .orElseGet(() -> Rows.of(Plan.Values.ONE_ROW, List.of(Core.not(all.check)), nulls));
+        return filtered(
+                returned.stream()
+                        .reduce((left, right) -> open(analysis.queries.unionAll(left, right)))
+                        .orElseGet(() -> Rows.of(Plan.Values.ONE_ROW, List.of(Expr.bool(false)), nulls)),
+                check);
     }
 
-    private <T> T run(Results<T> results) {
-        var state = new State(Map.of(), List.of()).with(new NamedValue(FOUND, Core.not(Core.TRUE)));
-        if (call.sql().result().relation() == 0
-                && (!call.returnsRows() || call.sql().result().name().equals("record"))) {
-            // Output parameters are variables too.
-            for (ResultColumn output : call.columns()) {
-                state = state.with(new NamedValue(output.name(), Expr.nothing(output.type())));
+    private Expr outcome(Expr ofEnd) {
+        try {
+            enter();
+            body.variables().forEach(this::declare);
+            follow(List.of(body.block()));
+            return bounded(new Course(events).value(
+                    functions,
+                    exit -> switch (exit) {
+                        case Course.Return(var value) -> value;
+                        case Course.Raise raise -> raise.fault().raised(functions, ofEnd.type());
+                    },
+                    ofEnd));
+        } catch (PgException e) {
+            throw e.state() == SqlState.STATEMENT_TOO_COMPLEX ? tooLarge() : e;
+        }
+    }
+
+    private List<SourceFunction.Argument> outputs() {
+        return parameters("obt");
+    }
+
+    private List<SourceFunction.Argument> parameters(String modes) {
+        return call.function()
+                .declaration()
+                .orElseThrow(() -> FunctionCatalog.outdated(call.function()))
+                .argumentsIn(modes);
+    }
+
+    /** The caller computes every argument, beyond the reach of any handler. */
+    private void enter() {
+        for (SourceFunction.Argument parameter : parameters("ibvot")) {
+            if (parameter.name().equals(FOUND) || OF_ERRORS.contains(parameter.name())) {
+                throw refusal("it has a parameter named " + parameter.name());
             }
         }
-        return declare(body.variables(), state, results);
+        call.arguments().forEach(this::compute);
+        set(new NamedValue(FOUND, Expr.bool(false)));
+        if (!outputs().isEmpty()) {
+            if (!parameters("b").isEmpty() || outputs().size() != call.columns().size()) {
+                throw refusal("it has an INOUT parameter, or an OUT parameter that is a row");
+            }
+            call.columns().forEach(output -> set(new NamedValue(output.name(), Expr.nothing(output.type()))));
+        }
     }
 
-    private <T> T declare(List<Procedure.Variable> left, State state, Results<T> results) {
-        if (left.isEmpty()) {
-            return follow(List.of(body.block()), state, results, end -> results.ending(new Procedure.Leave(), end));
-        }
-        Procedure.Variable variable = left.getFirst();
-        if (variable.isRecord()) {
+    private void declare(Procedure.Variable variable) {
+        if (OF_ERRORS.contains(variable.name())) {
+            throw refusal("it has a variable named " + variable.name());
+        } else if (variable.isRecord()) {
             records.add(variable.name());
-            var unassigned = new NamedValue(variable.name(), Expr.nothing(SqlType.TEXT));
-            return declare(left.subList(1, left.size()), state.with(unassigned), results);
+            set(new NamedValue(variable.name(), Variables.SHAPELESS));
+            return;
         }
         var nothing = new Node.Cast(Node.NULL, variable.type());
-        if (new DomainCasts(expressions(state)).analyze(nothing).isPresent()) {
+        if (new DomainCasts(expressions()).analyze(nothing).isPresent()) {
             throw refusal("its variable " + variable.name() + " is of a domain");
         }
-        SqlType type = expressions(state).analyze(nothing).type().plain();
+        SqlType type = expressions().analyze(nothing).type().plain();
         declared.put(variable.name(), new ResultColumn(variable.name(), type, CastAnalyzer.modifier(variable.type())));
-        return assign(
-                variable.name(),
-                analyze(variable.initial(), state),
-                state,
-                results,
-                next -> declare(left.subList(1, left.size()), next, results));
+        assign(List.of(variable.name()), List.of(analyze(variable.initial())));
     }
 
-    /** @param onward goes on where the steps end without a RETURN */
-    private <T> T follow(List<Step> steps, State state, Results<T> results, Function<State, T> onward) {
-        analysis.step();
-        if (steps.isEmpty()) {
-            return onward.apply(state);
-        }
-        Function<State, T> rest = next -> follow(steps.subList(1, steps.size()), next, results, onward);
-        return switch (steps.getFirst()) {
-            case Procedure.Assign(var target, var value) -> assign(target, analyze(value, state), state, results, rest);
-            case Procedure.Fetch fetch -> fetch(fetch, state, results, rest);
-            case Procedure.Compute(var value) ->
-                results.after(
-                        guarded(Casts.known(analysis.functions, analyze(value, state)), state), rest.apply(state));
-            case Procedure.If(var test, var then, var otherwise) -> {
-                Expr condition = Paths.isTrue(guarded(converted(analyze(test, state), SqlType.BOOL), state));
-                yield results.either(
-                        condition,
-                        follow(then, state.where(condition), results, rest),
-                        follow(otherwise, state.where(Core.not(condition)), results, rest));
+    private void follow(List<Step> steps) {
+        for (Step step : steps) {
+            if (!new Course(events).canReachItsEnd()) {
+                return;
             }
-            case Procedure.Block block -> attempt(block, state, results, rest);
-            case Procedure.ReturnQuery(var query) ->
-                results.including(returned(query, state), rest.apply(state.with(found(query, state))));
-            case Procedure.Return _, Procedure.Leave _, Procedure.Raise _ -> results.ending(steps.getFirst(), state);
-        };
+            analysis.step();
+            switch (step) {
+                case Procedure.Assign(var target, var value) -> assign(List.of(target), List.of(analyze(value)));
+                case Procedure.Fetch fetch -> fetch(fetch);
+                case Procedure.Compute(var value) -> compute(Casts.known(functions, analyze(value)));
+                case Procedure.If(var test, var then, var otherwise) -> {
+                    Expr condition = Junctions.isTrue(compute(converted(analyze(test), SqlType.BOOL)));
+                    branch(
+                            condition,
+                            from(place.where(condition), () -> follow(then)),
+                            from(place.where(Core.not(condition)), () -> follow(otherwise)));
+                }
+                case Procedure.Block block -> attempt(block);
+                case Procedure.ReturnQuery(var query) -> returnQuery(query);
+                case Procedure.Return(var value) -> returnValue(value);
+                case Procedure.Leave _ -> events.add(new Course.Return(Core.TRUE));
+                case Procedure.Raise(var state, var message) -> {
+                    if (!place.caught().isEmpty() && !Attempts.canBeCaught(state.code())) {
+                        throw refusal("it may catch the error " + state.code());
+                    }
+                    events.add(new Course.Raise(Attempts.Fault.of(state, message), place.variables()));
+                }
+            }
+        }
     }
 
-    private <T> T assign(String target, Expr value, State state, Results<T> results, Function<State, T> rest) {
-        ResultColumn variable = declared.get(target);
-        if (variable == null) {
-            throw refusal("it assigns to " + target + ", which is not one of its variables");
-        }
-        NamedValue assigned = types.assign(new NamedValue(target, converted(value, variable.type())), variable);
-        Expr held = guarded(assigned.value(), state);
-        return results.after(held, rest.apply(state.with(assigned.with(call.collated(held)))));
+    private Stretch from(Place start, Runnable steps) {
+        Place outerPlace = place;
+        List<Course.Event> outerEvents = events;
+        place = start;
+        events = new ArrayList<>();
+        steps.run();
+        var stretch = new Stretch(new Course(List.copyOf(events)), place.catching(outerPlace.caught()));
+        place = outerPlace;
+        events = outerEvents;
+        return stretch;
     }
 
-    private <T> T fetch(Procedure.Fetch fetch, State state, Results<T> results, Function<State, T> rest) {
-        Rows rows = analysis.queries.analyze(fetch.query(), scope(state)).known(analysis.functions);
-        if (fetch.targets().size() == 1 && records.contains(fetch.targets().getFirst())) {
-            State next = state.with(found(fetch.query(), state));
-            return fetchRecord(fetch.targets().getFirst(), rows, next, results, rest);
-        } else if (!fetch.targets().isEmpty()) {
-            DeclaredTypes.requireCount(rows.columns().size(), fetch.targets().size());
-        } else if (rows.values().stream().anyMatch(Paths::canFailAnywhere)) {
-            throw refusal("it uses PERFORM for more than FOUND");
+    private void branch(Expr condition, Stretch then, Stretch otherwise) {
+        var branch = new Course.Branch(condition, then.course, otherwise.course);
+        events.add(branch);
+        if (!then.course.canReachItsEnd() || !otherwise.course.canReachItsEnd()) {
+            place = then.course.canReachItsEnd() ? then.end : otherwise.end;
+            return;
         }
-        List<Expr> values = fetch.targets().isEmpty() ? List.of() : analysis.inliner.firstValues(rows);
-        Function<State, T> onward = rest;
-        for (int i = 0; i < fetch.targets().size(); i++) {
-            String target = fetch.targets().get(i);
-            Expr value = values.get(i);
-            Function<State, T> later = onward;
-            onward = next -> assign(target, value, next, results, later);
-        }
-        NamedValue found = found(fetch.query(), state);
-        T result = onward.apply(state.with(found));
-        return fetch.targets().isEmpty() ? results.after(found.value(), result) : result;
+        Expr goesOn = Course.of(branch).withoutComputations().value(functions, _ -> Expr.bool(false), Core.TRUE);
+        place = place.where(bounded(goesOn))
+                .with(Variables.whereMeeting(
+                        List.of(then.end.variables(), otherwise.end.variables()),
+                        values -> bounded(Course.either(functions, condition, values.getFirst(), values.getLast()))));
     }
 
-    private <T> T fetchRecord(String target, Rows rows, State state, Results<T> results, Function<State, T> rest) {
-        List<Expr> fields = analysis.inliner.firstValues(rows).stream()
-                .map(value -> guarded(value, state))
+    /** Every error that a handler may catch is an exit of the block, so whether it does can be asked before the block runs. */
+    private void attempt(Procedure.Block block) {
+        if (block.handlers().isEmpty()) {
+            follow(block.steps());
+            return;
+        }
+        Set<String> codes = new HashSet<>(place.caught());
+        block.handlers().forEach(handler -> codes.addAll(handler.codes()));
+        handle(from(place.catching(codes), () -> follow(block.steps())), block.handlers());
+    }
+
+    private void handle(Stretch block, List<Procedure.Handler> handlers) {
+        List<Course.Raise> raises = block.course
+                .exits()
+                .filter(Course.Raise.class::isInstance)
+                .map(Course.Raise.class::cast)
                 .toList();
-        T result = rest.apply(state.with(new NamedValue(target, Core.row(NamedValue.names(rows.columns()), fields))));
-        for (Expr field : fields.reversed()) {
-            result = results.after(field, result);
+        if (handlers.isEmpty() || raises.isEmpty()) {
+            events.addAll(block.course.events());
+            place = block.end;
+            return;
         }
-        return result;
+        Procedure.Handler handler = handlers.getFirst();
+        Expr catches = bounded(block.course.value(
+                functions,
+                exit -> exit instanceof Course.Raise raise ? raise.fault().isCaughtBy(handler.codes()) : Expr.bool(false),
+                Expr.bool(false)));
+        Course choices = block.course.withoutComputations();
+        Variables atError = Variables.whereMeeting(Lists.transform(raises, Course.Raise::variables), values -> {
+            Expr none = Expr.nothing(values.getFirst().type());
+            return bounded(choices.value(
+                    functions,
+                    exit -> exit instanceof Course.Raise raise ? values.get(raises.indexOf(raise)) : none,
+                    none));
+        });
+        branch(
+                catches,
+                from(place.where(catches).with(atError), () -> follow(handler.steps())),
+                from(place.where(Core.not(catches)), () -> handle(block, handlers.subList(1, handlers.size()))));
     }
 
-    private NamedValue found(Query query, State state) {
-        return new NamedValue(FOUND, guarded(analyze(new Node.Exists(query), state), state));
+    private void set(NamedValue variable) {
+        place = place.with(place.variables().with(variable));
     }
 
-    private Rows returned(Query query, State state) {
-        Rows rows = analysis.queries.analyze(query, scope(state)).known(analysis.functions);
+    /** All values are computed before the first is converted. */
+    private void assign(List<String> targets, List<Expr> values) {
+        List<Expr> given = values.size() == 1 ? values : compute(values);
+        for (int i = 0; i < targets.size(); i++) {
+            ResultColumn variable = declared.get(targets.get(i));
+            if (variable == null) {
+                throw refusal("it assigns to " + targets.get(i) + ", which is not one of its variables");
+            }
+            NamedValue assigned =
+                    types.assign(new NamedValue(variable.name(), converted(given.get(i), variable.type())), variable);
+            set(assigned.with(call.collated(compute(assigned.value()))));
+        }
+    }
+
+    private void fetch(Procedure.Fetch fetch) {
+        Rows rows = query(fetch.query());
+        Expr found = analyze(new Node.Exists(fetch.query()));
+        List<String> targets = fetch.targets();
+        if (targets.isEmpty()) {
+            if (rows.values().stream().anyMatch(this::canFail)) {
+                throw refusal("it uses PERFORM for more than FOUND");
+            }
+            setFound(compute(found));
+            return;
+        }
+        // It has no risks but those of the values.
+        Expr guardedFound = guarded(found);
+        List<Expr> values = analysis.inliner.firstValues(rows);
+        if (targets.size() == 1 && records.contains(targets.getFirst())) {
+            set(new NamedValue(targets.getFirst(), Core.row(NamedValue.names(rows.columns()), compute(values))));
+        } else {
+            DeclaredTypes.requireCount(values.size(), targets.size());
+            assign(targets, values);
+        }
+        setFound(guardedFound);
+    }
+
+    /** A declared variable of that name hides PostgreSQL's own. */
+    private void setFound(Expr value) {
+        if (!declared.containsKey(FOUND) && !records.contains(FOUND)) {
+            set(new NamedValue(FOUND, value));
+        }
+    }
+
+    /** The result is converted beyond the reach of any handler. */
+    private void returnValue(Node value) {
+        Expr result = converted(compute(analyze(value)), call.columns().getFirst().type());
+        events.add(new Course.Return(types.checkedResult(call, 0, result)));
+    }
+
+    /** PostgreSQL computes all the rows, whichever of them the caller reads. */
+    private void returnQuery(Query query) {
+        if (!place.caught().isEmpty()) {
+            throw refusal("it uses RETURN QUERY in a block that catches errors");
+        }
+        Input given = result(query);
+        Plan rows = Checks.takenFrom(given.plan(), this::compute);
+        requireFollowable(rows);
+        var guard = new StepGuard(functions, place, rows.outerSlots());
+        Plan guarded = guard.guarded(rows);
+        returned.add(filtered(open(new Input(guarded, given.names(), given.order(), given.sequence())), place.isReached()));
+        if (guard.failsLate()) {
+            compute(Checks.computing(result(query)));
+        } else {
+            guard.earlyRisks().forEach(this::compute);
+        }
+        setFound(guarded(analyze(new Node.Exists(query))));
+    }
+
+    private Input result(Query query) {
+        Rows rows = query(query);
         if (!Lists.transform(rows.values(), value -> value.type().oid())
                 .equals(Lists.transform(call.columns(), column -> column.type().oid()))) {
             throw new PgException(SqlState.DATATYPE_MISMATCH, "structure of query does not match function result type");
         }
-        Input given = analysis.inliner.declared(call, rows).asInput(analysis.functions);
-        return open(new Input(
-                Paths.guarded(given.plan(), state.reached, computed(state)),
-                given.names(),
-                given.order(),
-                given.sequence()));
+        return analysis.inliner.declared(call, rows).asInput(functions);
     }
 
-    /** Only errors in what is known early can be caught, by trying that before the query runs. Any other such error shows. */
-    private <T> T attempt(Procedure.Block block, State state, Results<T> results, Function<State, T> rest) {
-        if (block.handlers().isEmpty()) {
-            return follow(block.steps(), state, results, rest);
-        }
-        Expr tried = follow(block.steps(), new State(state.variables, List.of()), new Trial(), _ -> Core.TRUE);
-        if (tried.isKnownEarly()) {
-            return handle(block, block.handlers(), tried, state, results, rest);
-        } else if (DefinerArguments.canFailOnRows(tried)) {
+    @CanIgnoreReturnValue
+    private Expr compute(Expr value) {
+        return compute(List.of(value)).getFirst();
+    }
+
+    /** Adds to the course all that can fail in the values of one step. Every value of the body passes through here. */
+    private List<Expr> compute(List<Expr> values) {
+        // Subqueries that share a part must be rewritten together.
+        Expr written = values.size() == 1 ? values.getFirst() : Core.row(Collections.nCopies(values.size(), ""), values);
+        Expr whole = bounded(Checks.inFrontOfSets(written));
+        requireFollowable(Plan.Select.of(Plan.Values.ONE_ROW, List.of(whole), List.of()));
+        StepGuard guard = guardOf(whole);
+        Expr guarded = guard.guarded(whole);
+        List<Expr> results = values.size() == 1 ? List.of(guarded) : Core.fields(guarded);
+        if (guard.failsOnRows() && !place.caught().isEmpty()) {
             throw refusal("it catches errors that depend on rows");
+        } else if (!place.isPlain()) {
+            guard.earlyRisks().forEach(risk -> raiseIfFailing(risk, Checks.surelyComputes(whole, risk) || values.stream().allMatch(Expr::isKnownEarly)));
+        } else if (!guard.earlyRisks().isEmpty()) {
+            events.add(new Course.Computation(guarded, guard.earlyRisks()));
+            place = place.after(guard.earlyRisks());
         }
-        return follow(block.steps(), state, results, rest);
+        if (guard.failsLate()) {
+            results.forEach(result -> events.add(new Course.Computation(result, List.of(result))));
+        }
+        place = place.after(results);
+        return results;
     }
 
-    private <T> T handle(
-            Procedure.Block block,
-            List<Procedure.Handler> left,
-            Expr tried,
-            State state,
-            Results<T> results,
-            Function<State, T> rest) {
-        if (left.isEmpty()) {
-            return follow(block.steps(), state, results, rest);
-        }
-        Expr fails = Paths.fails(tried, left.getFirst().codes());
-        return results.either(
-                fails,
-                follow(left.getFirst().steps(), interrupted(block, state).where(fails), results, rest),
-                handle(block, left.subList(1, left.size()), tried, state.where(Core.not(fails)), results, rest));
+    /** @param isSure whether PostgreSQL computes it whenever it comes to this step */
+    private void raiseIfFailing(Expr early, boolean isSure) {
+        Attempts.Fault fault = Attempts.faultOf(early);
+        var raise = new Course.Raise(isSure ? fault : fault.refusedIfCaughtBy(place.caught()), place.variables());
+        events.add(new Course.Branch(fault.occurs(), Course.of(raise), Course.EMPTY));
+        place = place.where(Core.not(fault.occurs())).after(List.of(Attempts.orNull(early)));
     }
 
-    /** A handler sees the assignments that came before the error. Which those were is not known, so reading them is an error. */
-    private State interrupted(Procedure.Block block, State before) {
-        State state = before;
-        for (String name : assignedIn(block.steps().subList(0, stepsThatMayHaveRun(block)))) {
-            String message = "reading %s in the function \"%s\" after an error is not supported"
-                    .formatted(name, call.function().name());
-            NamedValue variable = before.variables.get(name);
-            if (variable != null) {
-                state = state.with(variable.with(failure(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        message,
-                        variable.value().type())));
-            }
-        }
-        return state;
+    private Expr guarded(Expr value) {
+        return guardOf(value).guarded(Checks.inFrontOfSets(value));
     }
 
-    private static int stepsThatMayHaveRun(Procedure.Block block) {
-        List<Step> steps = block.steps();
-        return !steps.isEmpty() && steps.getLast() instanceof Procedure.Assign ? steps.size() - 1 : steps.size();
+    private boolean canFail(Expr value) {
+        StepGuard guard = guardOf(value);
+        var _ = guard.guarded(value);
+        return guard.failsLate() || !guard.earlyRisks().isEmpty();
     }
 
-    private static List<String> assignedIn(List<Step> steps) {
-        return steps.stream()
-                .flatMap(step -> switch (step) {
-                    case Procedure.Assign assign -> Stream.of(assign.target());
-                    case Procedure.Fetch fetch -> Stream.concat(Stream.of(FOUND), fetch.targets().stream());
-                    case Procedure.If choice ->
-                        Stream.concat(assignedIn(choice.then()).stream(), assignedIn(choice.otherwise()).stream());
-                    case Procedure.Block block ->
-                        Stream.concat(
-                                        Stream.of(block.steps()),
-                                        block.handlers().stream().map(Procedure.Handler::steps))
-                                .flatMap(some -> assignedIn(some).stream());
-                    case Procedure.Compute _,
-                            Procedure.Return _,
-                            Procedure.ReturnQuery _,
-                            Procedure.Leave _,
-                            Procedure.Raise _ -> Stream.<String>empty();
-                })
-                .toList();
+    private StepGuard guardOf(Expr value) {
+        return new StepGuard(functions, place, Plan.slotsReadBy(List.of(value)));
     }
 
-    private final class Values implements Results<Expr> {
-        private final SqlType type = call.columns().getFirst().type();
-
-        @Override
-        public Expr ending(Step last, State state) {
-            return switch (last) {
-                case Procedure.Return(var value) ->
-                    guarded(types.checkedResult(call, 0, converted(analyze(value, state), type)), state);
-                case Procedure.Raise(var error, var message) -> failure(error, message, type);
-                default ->
-                    failure(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "the function \"%s\" ends without RETURN of a value"
-                                    .formatted(call.function().name()),
-                            type);
-            };
-        }
-
-        @Override
-        public Expr either(Expr condition, Expr then, Expr otherwise) {
-            return Paths.asJunction(condition, then, otherwise)
-                    .orElseGet(() -> Choices.when(analysis.functions, List.of(condition), List.of(then, otherwise)));
-        }
-
-        @Override
-        public Expr after(Expr value, Expr rest) {
-            Expr check = Paths.check(value);
-            if (check.equals(Core.TRUE) || Paths.alwaysComputes(rest, value)) {
-                return rest;
-            }
-            return type.is(Kind.BOOL) && !rest.isKnownEarly()
-                    ? Core.and(List.of(check, rest))
-                    : either(check, rest, Expr.nothing(type));
-        }
-    }
-
-    private final class Sets implements Results<Returned> {
-        @Override
-        public Returned ending(Step last, State state) {
-            return switch (last) {
-                case Procedure.Raise(var error, var message) ->
-                    new Returned(failure(error, message, SqlType.BOOL), List.of());
-                case Procedure.Leave _ -> new Returned(Core.TRUE, List.of());
-                default -> throw refusal("it returns a set by other means than RETURN QUERY");
-            };
-        }
-
-        @Override
-        public Returned either(Expr condition, Returned then, Returned otherwise) {
-            return new Returned(
-                    then.check.equals(otherwise.check) ? then.check : Core.when(condition, then.check, otherwise.check),
-                    Stream.concat(
-                                    then.arms.stream().map(arm -> filtered(arm, condition)),
-                                    otherwise.arms.stream().map(arm -> filtered(arm, Core.not(condition))))
-                            .toList());
-        }
-
-        @Override
-        public Returned after(Expr value, Returned rest) {
-            return new Returned(Core.and(List.of(Paths.check(value), rest.check)), rest.arms);
-        }
-
-        @Override
-        public Returned including(Rows returned, Returned rest) {
-            return new Returned(rest.check, Lists.asList(returned, rest.arms.toArray(Rows[]::new)));
-        }
-    }
-
-    /** An expression that computes all that a block does. A result is converted outside the block. */
-    private final class Trial implements Results<Expr> {
-        @Override
-        public Expr ending(Step last, State state) {
-            return switch (last) {
-                case Procedure.Return(var value) -> Core.isNull(Casts.known(analysis.functions, analyze(value, state)));
-                case Procedure.Raise(var error, var message) -> failure(error, message, SqlType.BOOL);
-                default -> Core.TRUE;
-            };
-        }
-
-        @Override
-        public Expr either(Expr condition, Expr then, Expr otherwise) {
-            return Core.when(condition, then, otherwise);
-        }
-
-        @Override
-        public Expr after(Expr value, Expr rest) {
-            return Core.when(Paths.computing(value), rest, Core.TRUE);
+    private static void requireFollowable(Plan step) {
+        if (step.isVolatile()) {
+            throw refusal("it calls a volatile function");
+        } else if (step.outerSlots().contains(Variables.SHAPELESS)) {
+            throw refusal("it reads a record that may be unassigned, or whose columns depend on the path taken");
         }
     }
 
@@ -399,41 +400,23 @@ final class ProcedureInliner {
         return Coercion.isAssignable(value.type(), type)
                 ? types.assign(value, type)
                 : Casts.explicit(
-                        analysis.functions,
-                        value.type().kind().isString() ? value : TextForms.print(analysis.functions, value),
-                        type);
+                        functions, value.type().kind().isString() ? value : TextForms.print(functions, value), type);
     }
 
-    private Expr failure(SqlState error, String message, SqlType type) {
-        Expr fails = analysis.functions.call("#fail", Expr.text(error.code()), Expr.text(message));
-        return Call.of(FAILURE, type, fails);
+    private Expr analyze(Node node) {
+        return expressions().perRow(node, "expressions of PL/pgSQL");
     }
 
-    private Expr analyze(Node node, State state) {
-        Expr value = expressions(state).perRow(node, "expressions of PL/pgSQL");
-        if (StandIns.isVolatile(value)) {
-            throw refusal("it calls a volatile function");
-        }
-        return value;
+    private Rows query(Query query) {
+        return analysis.queries.analyze(query, scope()).known(functions);
     }
 
-    private Expr guarded(Expr value, State state) {
-        return Paths.guarded(value, state.reached, computed(state));
+    private ExpressionAnalyzer expressions() {
+        return analysis.expressions(scope().inner(FromNamespace.EMPTY));
     }
 
-    private List<Expr> computed(State state) {
-        return Stream.concat(
-                        call.arguments().stream(),
-                        state.variables.values().stream().map(NamedValue::value))
-                .toList();
-    }
-
-    private ExpressionAnalyzer expressions(State state) {
-        return analysis.expressions(scope(state).inner(FromNamespace.EMPTY));
-    }
-
-    private Scope scope(State state) {
-        return call.scope(List.copyOf(state.variables.values()), body.precedence());
+    private Scope scope() {
+        return call.scope(place.variables().all(), body.precedence());
     }
 
     private static Rows open(Input rows) {
@@ -445,12 +428,20 @@ final class ProcedureInliner {
 
     /** @param rows without a limit of their own */
     private static Rows filtered(Rows rows, Expr condition) {
-        List<Expr> where = Core.conjuncts(Core.and(plus(rows.select().where(), condition)));
+        List<Expr> where = Stream.concat(rows.select().where().stream(), Core.conjuncts(condition).stream())
+                .toList();
         return new Rows(rows.select().filtered(where), rows.columns(), rows.sequence());
     }
 
-    private static List<Expr> plus(List<Expr> some, Expr last) {
-        return Stream.concat(some.stream(), Stream.of(last)).toList();
+    private static Expr bounded(Expr value) {
+        if (Call.size(value) > MAX_SIZE) {
+            throw tooLarge();
+        }
+        return value;
+    }
+
+    private static PgException tooLarge() {
+        return refusal("it grows too large when its variables are written out");
     }
 
     private static PgException refusal(String reason) {

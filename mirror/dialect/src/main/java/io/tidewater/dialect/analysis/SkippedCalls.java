@@ -37,8 +37,9 @@ final class SkippedCalls extends PlanMapper {
         return Call.of(CALL, value.type(), parts.toArray(Expr[]::new));
     }
 
-    /** The condition without its marks. */
-    static Expr guarded(Expr condition) {
+    /** The condition without its marks, and without those of {@link Checks}. */
+    static Expr guarded(Expr marked) {
+        Expr condition = Checks.placed(marked);
         var calls = new SkippedCalls();
         Expr guarded = calls.one(condition);
         return calls.metMark ? guarded : condition;

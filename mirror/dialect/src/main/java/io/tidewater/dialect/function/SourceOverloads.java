@@ -1,5 +1,6 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.pgsql.type.UserType;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
@@ -68,10 +69,13 @@ public final class SourceOverloads {
      * @param wholeArray whether the call says {@code VARIADIC}
      */
     public Optional<Match> choose(List<Candidate> candidates, boolean wholeArray) {
-        List<Match> all = candidates.stream()
+        List<Match> matches = candidates.stream()
                 .flatMap(candidate -> match(candidate, wholeArray).stream())
-                .filter(this::fits)
                 .toList();
+        if (matches.stream().filter(SourceOverloads::isOwn).anyMatch(this::mayTakeUnknownRows)) {
+            throw PgException.unsupported("passing an array of rows, or a column of a composite type, to " + name);
+        }
+        List<Match> all = matches.stream().filter(this::fits).toList();
         List<Match> visible = all.stream()
                 .filter(match -> all.stream()
                         .noneMatch(other -> PRECEDENCE.compare(other, match) < 0
@@ -85,6 +89,8 @@ public final class SourceOverloads {
         } else if (visible.size() > 1
                 && visible.stream().flatMap(each -> each.wanted().stream()).anyMatch(SourceFunction.Type::domain)) {
             throw PgException.unsupported("choosing among overloads of " + name + " that take a domain");
+        } else if (visible.size() > 1 && visible.stream().anyMatch(this::takesNamedRow)) {
+            throw PgException.unsupported("choosing among overloads of " + name + " by the type of a row");
         }
         List<Overload> overloads = visible.stream().map(this::overload).toList();
         List<Match> best = Resolution.best(overloads, types).stream()
@@ -94,6 +100,25 @@ public final class SourceOverloads {
             throw new PgException(SqlState.AMBIGUOUS_FUNCTION, Resolution.describe(name, types) + " is not unique");
         }
         return Optional.of(best.getFirst()).filter(SourceOverloads::isOwn);
+    }
+
+    /** A row is known here by its fields alone, which several types may share. */
+    private boolean takesNamedRow(Match match) {
+        return IntStream.range(0, types.size())
+                .anyMatch(i -> types.get(i).is(Kind.RECORD)
+                        && (match.wanted(i).relation() != 0 || match.wanted(i).fields().isPresent()));
+    }
+
+    /** The same goes for an array of rows, and for a column of a composite type, which fit no parameter of that type here. */
+    private boolean mayTakeUnknownRows(Match match) {
+        return IntStream.range(0, types.size()).anyMatch(i -> {
+            SqlType wanted = SqlType.parse(match.wanted(i).name());
+            SqlType given = types.get(i);
+            return wanted.scalar().identity() instanceof UserType
+                    && (given.is(Kind.ARRAY)
+                            ? wanted.is(Kind.ARRAY) && given.element().is(Kind.RECORD)
+                            : given.equals(wanted) && typeOf.apply(match.wanted(i)).is(Kind.RECORD));
+        });
     }
 
     private static boolean isOwn(Match match) {

@@ -97,6 +97,7 @@ public record Decision(Plan.Select plan, Expr test) {
             return last.type().equals(call.type()) ? last : Call.of(Core.CASE, call.type(), parts);
         }
         open.add(last);
-        return Call.of(Core.CASE, call.type(), open);
+        return (open.size() == 3 ? Junctions.of(open.getFirst(), open.get(1), last) : Optional.<Expr>empty())
+                .orElseGet(() -> Call.of(Core.CASE, call.type(), open));
     }
 }

@@ -185,7 +185,7 @@ final class ProcedureParser {
         String message = in.expectString();
         List<Step> steps = new ArrayList<>();
         while (in.acceptSymbol(",")) {
-            steps.add(argument());
+            steps.add(new Procedure.Compute(argument()));
         }
         SqlState state = SqlState.RAISE_EXCEPTION;
         for (boolean more = in.acceptKeyword("using"); more; more = in.acceptSymbol(",")) {
@@ -194,7 +194,8 @@ final class ProcedureParser {
             if (isCode) {
                 state = state(in.expectString());
             } else {
-                steps.add(argument());
+                var absent = new Procedure.Raise(SqlState.NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
+                steps.add(new Procedure.If(new Node.IsNull(argument(), false), List.of(absent), List.of()));
             }
         }
         in.expectSymbol(";");
@@ -204,9 +205,8 @@ final class ProcedureParser {
         return steps;
     }
 
-    private Step argument() {
-        return new Procedure.Compute(Parser.expression(
-                textBefore(token -> token.isSymbol(",") || token.isSymbol(";") || token.isKeyword("using"))));
+    private Node argument() {
+        return Parser.expression(textBefore(token -> token.isSymbol(",") || token.isSymbol(";") || token.isKeyword("using")));
     }
 
     private Step selectInto() {

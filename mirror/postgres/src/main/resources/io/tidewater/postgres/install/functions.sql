@@ -108,6 +108,43 @@ BEGIN RETURN QUERY
   WHERE (name || '.' || word) COLLATE "default" ~ (value ->> 'column') AND word::text = ANY (p.proargnames) IS NOT TRUE;
 END $$;
 
+-- Whether a quoted body may use all the columns of a table without naming them: by a star, by their places, or by a name for its row.
+-- Where a function only hands on that table's rows, a star leaves out what the caller's would.
+CREATE OR REPLACE FUNCTION @mirror@.quotes_whole_row (routine oid, target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  lexeme text := $re$--[^\n]*|/[*](?:[^*]|[*]+[^*/])*[*]+/|[eE]'(?:[^'\\]|\\.)*'|'[^']*'|"(?:[^"]|"")+"|[^[:space:][:cntrl:]!-#%-/:-@[-^`{-~]+|\S$re$;
+  reserved text[];
+  p pg_proc;
+  relation record;
+BEGIN
+  SELECT f.* INTO p FROM pg_proc f JOIN pg_language l ON l.oid = prolang WHERE f.oid = routine AND routine >= 16384 AND lanname = 'sql';
+  IF NOT FOUND THEN RETURN false; END IF;
+  reserved := ARRAY(SELECT word FROM pg_get_keywords() WHERE catcode IN ('R', 'T'));
+  SELECT relname::text COLLATE "default" AS name, reltype AS type INTO relation FROM pg_class WHERE oid = target;
+  RETURN (
+    WITH tokens AS (
+      SELECT place, CASE WHEN hit[1] ^@ '"' THEN replace(substr(hit[1], 2, length(hit[1]) - 2), '""', '"') ELSE folded END COLLATE "default" AS word,
+        folded = ANY (reserved) OR folded ~ '^[,;()]$' AS is_syntax
+      FROM regexp_matches(p.prosrc, lexeme, 'g') WITH ORDINALITY hits(hit, place), lower(hit[1] COLLATE "C") folded WHERE hit[1] !~ '^(--|/[*])'),
+    words AS MATERIALIZED (
+      SELECT word, is_syntax, lag(word, 1, '') OVER w AS before, lead(word, 1, ';') OVER w AS after, lag(word, 3, '') OVER w AS third_before,
+        lag(word, CASE WHEN follows_dot THEN 3 ELSE 1 END, '') OVER w AS clause, row_number() OVER w - CASE WHEN follows_dot THEN 2 ELSE 0 END AS start,
+        CASE WHEN NOT lead(is_syntax, gap, true) OVER w THEN lead(word, gap) OVER w END AS alias, lead(word, gap + 1) OVER w AS after_alias
+      FROM (SELECT *, lag(word) OVER w = '.' AS follows_dot, CASE lead(word) OVER w WHEN 'as' THEN 2 ELSE 1 END AS gap
+        FROM tokens WINDOW w AS (ORDER BY place)) placed WINDOW w AS (ORDER BY place)),
+    mentions AS MATERIALIZED (SELECT * FROM words WHERE word = relation.name AND after <> '.'),
+    names(name, declarations) AS (
+      SELECT coalesce(alias, word), count(*) FILTER (WHERE alias IS NOT NULL OR clause IN ('from', 'join', 'only') OR (SELECT count(*) FROM mentions) = 1)
+      FROM mentions GROUP BY 1
+      UNION ALL SELECT unnest(ARRAY[a.name, '$' || a.place]), 0 FROM @mirror@.function_arguments(p) a WHERE a.type = relation.type)
+    SELECT EXISTS (SELECT FROM names WHERE declarations < (SELECT count(*) FROM words WHERE word = name AND after <> '.'))
+      OR EXISTS (SELECT FROM mentions WHERE clause = 'table' OR (alias IS NOT NULL AND after_alias = '('))
+      OR EXISTS (TABLE names) AND EXISTS (SELECT FROM words WHERE word = 'natural' AND is_syntax
+        OR word = '*' AND (before IN ('.', 'select', ',') OR after IN (',', 'from')) AND (third_before, before) <> ('exists', 'select')
+          AND NOT (start = 2 AND after = 'from' AND p.prorettype = relation.type AND NOT EXISTS (
+            SELECT FROM words WHERE word IN ('union', 'intersect', 'except') OR before = 'by' AND word ~ '^[0-9]'))));
+END $$;
+
 -- What a view, an operator or a function in SQL may use, and the table whose rows a type stands for.
 CREATE OR REPLACE FUNCTION @mirror@.may_use (class regclass, id oid) RETURNS TABLE (catalog regclass, object oid, part integer) LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -145,6 +182,7 @@ BEGIN
         ('pg_class'::regclass, t.oid, (hidden).number) IN (TABLE reach)
         OR (hidden).name IN (SELECT word FROM routines r, @mirror@.body_words(r.oid))
         OR EXISTS (SELECT FROM routines r WHERE @mirror@.has_whole_row(prosqlbody::text, t.oid))
+        OR EXISTS (SELECT FROM routines r WHERE @mirror@.quotes_whole_row(r.oid, t.oid))
         OR EXISTS (SELECT FROM relations v WHERE relkind = 'v' AND @mirror@.uses_whole_row(v.oid, t.oid)))
       UNION ALL SELECT format('its text names %s, which is excluded', name) FROM pg_proc p JOIN pg_language l ON l.oid = prolang,
         @mirror@.excluded_names(p, ARRAY(TABLE tables)) name WHERE p.oid = ANY (ARRAY(SELECT oid FROM routines)) AND lanname = 'sql'

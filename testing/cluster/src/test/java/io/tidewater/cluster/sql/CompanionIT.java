@@ -181,6 +181,8 @@ class CompanionIT {
             count_tables()                              | 0A000 | pg_class
             count_all_notes()                           | 0A000 | SECURITY DEFINER
             count_first_notes()                         | 0A000 | it sets app.tenant
+            login_limit()                               | 0A000 | it sets app.login_timeout
+            own_memory()                                | 0A000 | may ask for work_mem
             count_scratch()                             | 42P01 | not mirrored
             max(code) FROM orders WHERE id < 0          | 0A000 | it is an aggregate
             max(code) FROM orders GROUP BY paid         | 0A000 | it is an aggregate
@@ -213,7 +215,8 @@ class CompanionIT {
     @Test
     void aPolicyOrAViewsOwnerThatCannotBeFollowedStillRefuses() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
-            assertFails(tenant, "SELECT count_notes()", "42704", "app.tenant");
+            assertThat(rows(tenant, "SELECT tenant_or_none()")).containsExactly("-1");
+ assertFails(tenant, "SELECT count_notes()", "42704", "app.tenant");
             update(tenant, "SET app.tenant = 1");
             assertFails(tenant, "SELECT count(*) FROM drafts", "0A000", "procedural");
             assertFails(tenant, "CREATE TEMP TABLE t AS TABLE drafts", "0A000", "procedural");

@@ -110,6 +110,9 @@ class FunctionsIT {
             two_steps()          | two_steps    | it has several statements
             factorial_of(3)      | factorial_of | it calls itself
             zoned(now())         | zoned        | it sets timezone
+            capped()             | capped       | it sets app.max_cost
+            own_path()           | own_path     | it may read search_path
+            age_of_trips()       | age_of_trips | by the type of a row
             checked(1)           | checked      | the domain public.tally has constraints
             any_org()            | any_org      | volatile
             relations()          | relations    | pg_class

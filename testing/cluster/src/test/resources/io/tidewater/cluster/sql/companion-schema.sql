@@ -47,6 +47,9 @@ CREATE FUNCTION count_others() RETURNS bigint LANGUAGE plpgsql SET search_path =
 CREATE FUNCTION today() RETURNS date LANGUAGE plpgsql AS $$ BEGIN RETURN timestamptz '2024-01-01 23:00Z'::date; END $$;
 CREATE FUNCTION length(n int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'own'; END $$;
 CREATE FUNCTION forgets() RETURNS int LANGUAGE plpgsql AS $$ BEGIN DELETE FROM orders; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
+CREATE FUNCTION tenant_or_none() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('app.tenant')::int; EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
+CREATE FUNCTION login_limit() RETURNS text LANGUAGE plpgsql SET app.login_timeout = '1h' AS $$ BEGIN RETURN current_setting('app.login_timeout'); END $$;
+CREATE FUNCTION own_memory() RETURNS text LANGUAGE plpgsql SET work_mem = '7MB' AS $$ BEGIN RETURN current_setting('work_mem'); END $$;
 CREATE FUNCTION count_scratch() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM scratch); EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
 CREATE FUNCTION count_any(t text) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE n bigint; BEGIN EXECUTE 'SELECT count(*) FROM ' || t INTO n; RETURN n; END $$;
 CREATE FUNCTION count_tables() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM pg_class); END $$;

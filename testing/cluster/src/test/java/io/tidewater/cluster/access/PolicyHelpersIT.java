@@ -1,0 +1,187 @@
+package io.tidewater.cluster.access;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.sql.DriverManager;
+import io.tidewater.testkit.tenants.HelperBodies;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Set;
+import org.junit.jupiter.params.provider.Arguments;
+import java.util.Map;
+import io.tidewater.cluster.TestCluster;
+import java.util.stream.IntStream;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import io.tidewater.testkit.TestPostgres;
+import org.junit.jupiter.api.BeforeAll;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import io.tidewater.testkit.QueryExecutor;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import static io.tidewater.cluster.TestCluster.update;
+import static io.tidewater.testkit.tenants.TenantQueries.ask;
+import static io.tidewater.testkit.tenants.TenantQueries.essence;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.testkit.corpus.Answer;
+import java.net.URI;
+import io.tidewater.testkit.tenants.Tenant;
+
+/** A policy's function in PL/pgSQL gives PostgreSQL's rows and errors, or is refused. */
+class PolicyHelpersIT {
+    private static final int HELPERS_PER_SEED = 25;
+
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static Connection source;
+    private static Connection pool;
+
+    @BeforeAll
+    static void up() throws SQLException, IOException {
+        postgres = TestPostgres.start(Integer.getInteger("postgres", 18), "jit = off");
+        source = postgres.connect("postgres");
+        update(source, "CREATE ROLE alice LOGIN; " + HelperBodies.SCHEMA);
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"), "companion.programs=off");
+        cluster.awaitPostgres();
+        URI url = URI.create(cluster.run("user add alice", "--as-source")
+                .succeeded()
+                .out()
+                .replaceFirst("(?s).*TIDEWATER_LIVE_URL='?([^'\\s]+).*", "$1"));
+        String[] login = url.getUserInfo().split(":", 2);
+        pool = DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d/live".formatted(url.getHost(), url.getPort()), login[0], login[1]);
+    }
+
+    @AfterAll
+    static void down() throws IOException, SQLException {
+        try (TestPostgres _ = postgres;
+                TestCluster _ = cluster;
+                Connection _ = source) {
+            pool.close();
+        }
+    }
+
+    /** {@code -Dseeds=100 -DfirstSeed=1000} runs others. */
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 3)).map(seed -> seed + Long.getLong("firstSeed", 0));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void drawnHelpersGivePostgresRowsAndErrors(long seed) throws SQLException {
+        var random = new Random(seed * 104_729);
+        Map<String, String> tables = new LinkedHashMap<>();
+        for (int i = 0; i < HELPERS_PER_SEED; i++) {
+            String name = "t%d_%d".formatted(seed, i);
+            tables.put(name, HelperBodies.securedTable(random, name));
+        }
+        update(source, String.join(";", tables.values()));
+        cluster.awaitPostgres();
+
+        List<Reading> readings = tables.entrySet().stream()
+                .flatMap(table -> read(table.getKey(), table.getValue(), 1 + random.nextInt(HelperBodies.ROWS)).stream())
+                .toList();
+
+        assertThat(readings.stream().filter(each -> !each.isExact() && !each.isRefused() && !each.hasAnotherError()))
+                .isEmpty();
+        assertThat(readings.stream().filter(Reading::isRefused).count()).isLessThan(readings.size() / 4);
+        assertThat(readings.stream().filter(Reading::hasAnotherError).count()).isLessThan(readings.size() / 10);
+    }
+
+    static Stream<Arguments> followed() {
+        String rights = IntStream.rangeClosed(1, 30)
+                .mapToObj(n -> "IF current_setting('app.who') = '%d' THEN %s END IF;".formatted(n, "@" + n + ";"))
+                .collect(Collectors.joining());
+        return Stream.of(
+                Arguments.of("own_found", "bool", "@", """
+                        DECLARE found bool; known bool; BEGIN
+                        SELECT EXISTS (SELECT FROM staff WHERE who = me() AND shop = wanted) INTO found;
+                        SELECT true INTO known FROM staff WHERE who = me(); RETURN found AND known; END"""),
+                Arguments.of("raise_before_set", "SETOF int", "org NOT IN (SELECT @)", """
+                        BEGIN IF NOT EXISTS (SELECT FROM staff WHERE who = me()) THEN RAISE 'stranger'; END IF;
+                        RETURN QUERY SELECT shop FROM staff WHERE who = me(); END"""),
+                Arguments.of("error_of_declare", "int", "org = @", """
+                        DECLARE mine int := me()::int; BEGIN RETURN mine; EXCEPTION WHEN OTHERS THEN RETURN 1; END"""),
+                Arguments.of(
+                        "many_assignments",
+                        "int",
+                        "org <= @",
+                        "DECLARE n int := 0; BEGIN %s RETURN n; END".formatted(rights.replace("@", "n := "))),
+                Arguments.of(
+                        "many_returns", "int", "org <= @", "BEGIN %s RETURN 0; END".formatted(rights.replace("@", "RETURN "))),
+                Arguments.of(
+                        "many_inner_returns",
+                        "int",
+                        "org <= @",
+                        "BEGIN %s RETURN 0; END"
+                                .formatted(rights.replaceAll("@(\\d+);", "IF wanted > 1 THEN RETURN $1; END IF;"))));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("followed")
+    void aPlainHelperIsNotRefused(String table, String result, String policy, String body) throws SQLException {
+        update(source, """
+                CREATE FUNCTION %1$s_f(wanted int) RETURNS %2$s LANGUAGE plpgsql STABLE AS $$ %3$s $$;
+                CREATE TABLE %1$s AS SELECT id, id AS org FROM generate_series(1, 4) id; GRANT SELECT ON %1$s TO alice;
+                ALTER TABLE %1$s ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON %1$s USING (%4$s)""".formatted(table, result, body, policy.replace("@", table + "_f(org)")));
+        cluster.awaitPostgres();
+
+        assertThat(read(table, body, 1)).allMatch(Reading::isExact);
+    }
+
+    /** The whole table and one row, as each reader and in each executor. */
+    private static List<Reading> read(String table, String definition, int id) {
+        List<Reading> readings = new ArrayList<>();
+        for (String who : HelperBodies.READERS) {
+            var reader = new Tenant("alice", Map.of("app.who", who));
+            for (String sql : List.of("SELECT id FROM " + table, "SELECT id FROM " + table + " WHERE id = " + id)) {
+                Answer right = ask(source, reader, sql);
+                for (QueryExecutor executor : QueryExecutor.values()) {
+                    String what = "%s as '%s' in %s".formatted(sql, who, executor);
+                    readings.add(new Reading(what, ask(executor.chosenIn(pool), reader, sql), right, definition));
+                }
+            }
+        }
+        return readings;
+    }
+
+    private record Reading(String what, Answer given, Answer right, String definition) {
+        boolean isExact() {
+            return outcome(given).equals(outcome(right));
+        }
+
+        boolean isRefused() {
+            return outcome(given).equals("0A000");
+        }
+
+        /** If a statement has several errors ahead of it, the mirror may come to a later one first. */
+        boolean hasAnotherError() {
+            return !isExact()
+                    && right instanceof Answer.Failure
+                    && given instanceof Answer.Failure failure
+                    && HelperBodies.ERRORS.contains(failure.sqlState());
+        }
+
+        @Override
+        public String toString() {
+            return "%n%s gives %s, not %s%n%s%n".formatted(what, given, right, definition);
+        }
+    }
+
+    private static Object outcome(Answer answer) {
+        return answer instanceof Answer.Failure failure ? failure.sqlState() : essence(answer);
+    }
+}
