@@ -8,4 +8,4 @@
 
 **Fix.** One list, in which no name has a dot. A function that may read what it sets is refused, also in the companion.
 
-**Tests.** `capped` and `own_path` in `FunctionsIT`, and `login_limit` and `own_memory` in `CompanionIT`.
+**Tests.** `capped` and `told_path` in `FunctionsIT`, and `login_limit` and `own_memory` in `CompanionIT`.

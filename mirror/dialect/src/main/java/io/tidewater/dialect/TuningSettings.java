@@ -1,11 +1,13 @@
 package io.tidewater.dialect;
 
 import java.util.regex.Pattern;
+
 /** PostgreSQL's settings that change no answer, unless {@code current_setting} asks for them. A function's own may be left out. */
 public final class TuningSettings {
     /** None has a dot, as those of applications and extensions do. */
-    private static final Pattern NAMES = Pattern.compile("enable_\\w+|jit(_\\w+)?|\\w+_(cost|mem|timeout|collapse_limit)"
-            + "|(max|min)_parallel_\\w+|log_\\w+|plan_cache_mode|client_min_messages|effective_\\w+");
+    private static final Pattern NAMES =
+            Pattern.compile("enable_\\w+|jit(_\\w+)?|\\w+_(cost|mem|timeout|collapse_limit)"
+                    + "|(max|min)_parallel_\\w+|log_\\w+|plan_cache_mode|client_min_messages|effective_\\w+");
 
     private TuningSettings() {}
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("NullAway.Init")
 @Slow
@@ -108,6 +109,17 @@ class ExactFloatSumsTest {
         for (String terms : List.of("'{1e308,1e308}'::float8[]", "'{3e38,3e38}'::real[]")) {
             assertThat(answer(unorderedSum(terms))).asString().contains("22003");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stddev(f)", "corr(f, f * f)", "regr_avgx(1, f)", "regr_intercept(f * f, f)"})
+    void aStatisticEqualsItselfWhateverTheOrderOfItsRows(String statistic) {
+        String query =
+                "SELECT %s FROM (SELECT n %% 7 AS g, (n %% 9973 - 4000) ^ 3 / 7::float8 AS f FROM generate_series(%s) n"
+                        + " UNION ALL SELECT 0, 0) s GROUP BY g ORDER BY g";
+
+        assertThat(column(query.formatted(statistic, "1, 100000")))
+                .isEqualTo(column(query.formatted(statistic, "100000, 1, -1")));
     }
 
     @Test

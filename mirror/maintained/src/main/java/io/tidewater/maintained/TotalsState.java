@@ -38,8 +38,12 @@ record TotalsState(
             return null;
         }
         List<@Nullable Object[]> rows = new ArrayList<>();
-        if (summary.present().length == 0 && shown() == 0) {
-            var nothing = new Summary(new int[0], _ -> null, cells.form.noTotals(1), new long[content.counted()][1]);
+        if (summary.present().length == 0 && content.deciding() == 0) {
+            var nothing = new Summary(
+                    new int[0],
+                    _ -> Tuples.of(shown(), _ -> null),
+                    cells.form.noTotals(1),
+                    new long[content.counted()][1]);
             rows.add(row(nothing, 0));
         }
         for (int group : contenders(summary.present(), summary.totals(), evaluator)) {

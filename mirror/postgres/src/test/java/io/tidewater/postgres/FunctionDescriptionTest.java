@@ -1,7 +1,5 @@
 package io.tidewater.postgres;
 
-import java.util.List;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
@@ -10,7 +8,9 @@ import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.sql.Connection;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What capture publishes of functions, and when. */
@@ -77,7 +77,9 @@ class FunctionDescriptionTest extends OnEachVersion {
         rig.start();
 
         Snapshot published = rig.settled();
-        assertThat(bodies).filteredOn(body -> text(published, "f" + bodies.indexOf(body)).isPresent()).isEqualTo(named);
+        assertThat(bodies)
+                .filteredOn(body -> text(published, "f" + bodies.indexOf(body)).isPresent())
+                .isEqualTo(named);
         assertThat(List.of("handed_on", "of_field", "of_row"))
                 .filteredOn(name -> text(published, name).isPresent())
                 .containsExactly("handed_on", "of_field");

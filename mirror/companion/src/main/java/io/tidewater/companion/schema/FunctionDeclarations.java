@@ -1,18 +1,18 @@
 package io.tidewater.companion.schema;
 
-import io.tidewater.pgsql.lexer.Token;
-import com.google.common.base.Ascii;
-import io.tidewater.dialect.TuningSettings;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.TuningSettings;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import java.util.ArrayDeque;
@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The source's functions. All overloads of a name are declared, so that PostgreSQL chooses as the source does. */

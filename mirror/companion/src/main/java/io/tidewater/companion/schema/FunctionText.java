@@ -1,16 +1,17 @@
 package io.tidewater.companion.schema;
 
-import java.util.Set;
 import com.google.common.base.Ascii;
 import io.tidewater.pgsql.lexer.Token;
 import java.util.Optional;
+import java.util.Set;
 
 /** The body of a function in SQL or PL/pgSQL. */
 record FunctionText(SqlText text, boolean procedural) {
     /** The source may not raise these where the companion does, so no handler may turn them into an answer. */
-    private static final String FIRST_HANDLER = "EXCEPTION WHEN undefined_table OR undefined_function OR undefined_column"
-            + " OR wrong_object_type OR invalid_schema_name OR feature_not_supported"
-            + " OR read_only_sql_transaction OR insufficient_resources THEN RAISE;";
+    private static final String FIRST_HANDLER =
+            "EXCEPTION WHEN undefined_table OR undefined_function OR undefined_column"
+                    + " OR wrong_object_type OR invalid_schema_name OR feature_not_supported"
+                    + " OR read_only_sql_transaction OR insufficient_resources THEN RAISE;";
 
     /** Of the objects that can be missing, only an application's setting is sure to be missing at the source too. */
     private static final String START_OF_HANDLER = """
@@ -77,11 +78,14 @@ record FunctionText(SqlText text, boolean procedural) {
     }
 
     String forCompanion() {
-        return SqlText.of(text.replacing(index -> procedural ? guarded(index) : Optional.empty())).forCompanion();
+        return SqlText.of(text.replacing(index -> procedural ? guarded(index) : Optional.empty()))
+                .forCompanion();
     }
 
     private Optional<String> guarded(int index) {
-        if (text.isKeyword(index, "exception") && text.isKeyword(index + 1, "when") && text.at(index - 1).isSymbol(";")) {
+        if (text.isKeyword(index, "exception")
+                && text.isKeyword(index + 1, "when")
+                && text.at(index - 1).isSymbol(";")) {
             return Optional.of(FIRST_HANDLER);
         }
         return Optional.of(START_OF_HANDLER).filter(_ -> text.isKeyword(index, "then") && startsDoubtfulHandler(index));

@@ -1,21 +1,22 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.List;
-import io.tidewater.dialect.plan.Call;
+import com.google.common.base.Splitter;
 import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.function.Functions;
-import java.util.function.Function;
-import java.util.Set;
-import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.pgsql.PgException;
-import java.util.TreeSet;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.plan.Core;
-import com.google.common.base.Splitter;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Tries a value that is known early before the query runs, and keeps its error as data. So the error can be raised later, by just
  * the rows that come to that value, or be caught.

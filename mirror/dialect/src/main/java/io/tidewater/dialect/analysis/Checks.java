@@ -1,24 +1,25 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.List;
-import io.tidewater.dialect.plan.Call;
-import java.util.ArrayList;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Functions;
-import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.type.SqlType;
-import io.tidewater.dialect.rewrite.Leakproof;
-import io.tidewater.dialect.plan.PlanMapper;
 import io.tidewater.dialect.plan.Barrier;
-import io.tidewater.pgsql.PgException;
-import java.util.function.Consumer;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.PlanMapper;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.dialect.function.Choices;
-import com.google.common.collect.Streams;
+import io.tidewater.dialect.rewrite.Leakproof;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import com.google.common.graph.Traverser;
+
 /**
  * Conditions that are true unless they fail. Only in a {@code CASE} is one sure to be computed: as a filter it sees just the rows
  * that there are, and that other filters leave. So that of a function which returns a set moves in front of the subquery that reads the set.
@@ -43,7 +44,9 @@ final class Checks extends PlanMapper {
     }
 
     static Expr after(Functions functions, Expr check, Expr value) {
-        return value.equals(Core.TRUE) ? check : Choices.when(functions, List.of(check), List.of(value, Expr.nothing(value.type())));
+        return value.equals(Core.TRUE)
+                ? check
+                : Choices.when(functions, List.of(check), List.of(value, Expr.nothing(value.type())));
     }
 
     /** Whether no executor can have the whole without computing the part. */
@@ -72,7 +75,9 @@ final class Checks extends PlanMapper {
     }
 
     static Expr inFrontOfSets(Expr value) {
-        return hasMarks(Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of())) ? new Checks().one(value) : value;
+        return hasMarks(Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()))
+                ? new Checks().one(value)
+                : value;
     }
 
     /** @param taken gets the checks of the sets that the rows are made from */

@@ -1,13 +1,14 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.List;
-import io.tidewater.dialect.rewrite.Junctions;
-import io.tidewater.dialect.function.Functions;
-import java.util.function.Function;
-import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.rewrite.Junctions;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
+
 /** What a body in PL/pgSQL does, in order, once its variables have been replaced by their values. */
 record Course(List<Event> events) {
     static final Course EMPTY = new Course(List.of());

@@ -12,6 +12,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceView;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,11 +31,12 @@ record DeclaredTypes(Analysis analysis) {
     Optional<List<ResultColumn>> fields(SourceFunction.Type type) {
         return type.relation() != 0
                 ? analysis.catalog.sourceFunctions().flatMap(all -> all.columnsOf(type.relation()))
-                : type.fields()
-                        .map(outputs -> outputs.stream()
-                                .map(output -> new ResultColumn(
-                                        output.name(), named(output.type()).plain(), output.modifier()))
-                                .toList());
+                : type.fields().map(outputs -> outputs.stream().map(this::field).toList());
+    }
+
+    private ResultColumn field(SourceView.Output output) {
+        var field = new ResultColumn(output.name(), named(output.type()).plain(), output.modifier());
+        return output.refined() ? field : field.collated(field.type().defaultCollation());
     }
 
     /** An enum has the labels that the statement's columns have, which may be newer than the function's. */

@@ -1,17 +1,17 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.dialect.TuningSettings;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.TuningSettings;
 import io.tidewater.dialect.function.ConventionRules;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.TimeZones;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.table.schema.SourceFunction;
@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Enters the bodies of the source's functions: under their own names, search paths and roles. */
@@ -86,7 +85,8 @@ final class FunctionBodies {
                 .filter(own -> !(name.constant() instanceof String wanted) || wanted.equalsIgnoreCase(own))
                 .findFirst()
                 .ifPresent(own -> {
-                    throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, "it may read " + own + ", which a function sets");
+                    throw new PgException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "it may read " + own + ", which a function sets");
                 });
     }
 
@@ -179,7 +179,10 @@ final class FunctionBodies {
     }
 
     private <T> T within(SourceFunction function, Supplier<T> part) {
-        var opened = new Open(function.oid(), analysis.readers.caller(), function.sql().orElseThrow().settings().keySet());
+        var opened = new Open(
+                function.oid(),
+                analysis.readers.caller(),
+                function.sql().orElseThrow().settings().keySet());
         if (open.contains(opened)) {
             throw FunctionCatalog.refusal(function, "it calls itself");
         }

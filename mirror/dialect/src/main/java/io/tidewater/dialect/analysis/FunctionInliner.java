@@ -7,6 +7,7 @@ import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
@@ -16,6 +17,7 @@ import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -82,7 +84,7 @@ final class FunctionInliner {
                 : afterArguments(
                         plain,
                         Strictness.of(
-                                analysis.functions,
+                                analysis,
                                 plain,
                                 analysis.bodies.analyze(plain, body -> single(plain, body), ProcedureInliner::value)));
         if (value.contains(
@@ -246,7 +248,14 @@ final class FunctionInliner {
         for (NamedValue value : given) {
             NamedValue column = types.assign(value, call.columns().get(columns.size()));
             Expr checked = types.checkedResult(call, columns.size(), column.value());
-            columns.add(column.with(call.returnsRows() ? checked : call.collated(checked)));
+            Expr collated = call.collated(columns.size(), checked);
+            if (Derivation.of(collated).collation() != Derivation.of(checked).collation()
+                    && call.mayBePulledUp()
+                    && !analysis.policies.areOpen()) {
+                // PostgreSQL then compares by the declared collation, but sorts and groups by the body's.
+                throw PgException.unsupported("a column whose collation is not that of the function's result");
+            }
+            columns.add(column.with(collated));
         }
         return new Rows(rows.select(), columns, rows.sequence());
     }

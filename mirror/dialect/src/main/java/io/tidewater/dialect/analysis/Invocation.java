@@ -9,11 +9,13 @@ import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Procedure;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -130,6 +132,32 @@ record Invocation(
             return result;
         }
         return (collatable().isEmpty() ? Derivation.of(result.type()) : Derivation.of(collatable())).mark(result);
+    }
+
+    /** A field of a row has the collation of its declaration. That of a view's column is taken to be the body's. */
+    Expr collated(int place, Expr field) {
+        OptionalLong declared = columns.get(place).collation();
+        if (!returnsRows || !field.type().isCollatable()) {
+            return collated(field);
+        } else if (declared.isPresent()) {
+            return Derivation.implicit(declared.getAsLong()).mark(field);
+        } else if (sql.result().fields().isEmpty()) {
+            return field;
+        } else if (sql.result().fields().get().get(place).refined()
+                || !Derivation.of(collated(field)).equals(Derivation.of(field.type()))) {
+            throw PgException.unsupported("a field of a result whose collation comes from its type or an argument");
+        }
+        return collated(field);
+    }
+
+    /** Whether PostgreSQL's planner may put the query in place of a call in FROM. */
+    boolean mayBePulledUp() {
+        return sql.returnsSet()
+                && !(isProcedural() || sql.strict() || sql.definer())
+                && sql.settings().isEmpty()
+                && function.declaration()
+                        .filter(it -> "v".equals(it.catalog().get("provolatile")))
+                        .isEmpty();
     }
 
     private List<Expr> collatable() {

@@ -1,13 +1,14 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.List;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.rewrite.Junctions;
+import java.util.List;
 import java.util.Set;
-import com.google.common.collect.ImmutableSet;
 import java.util.stream.Stream;
-import com.google.common.collect.Iterables;
+
 /**
  * A place in a body in PL/pgSQL.
  *
@@ -34,7 +35,10 @@ record Place(Variables variables, List<Expr> reached, Set<Expr> computed, Set<St
         return condition.equals(Core.TRUE)
                 ? this
                 : new Place(
-                        variables, Stream.concat(reached.stream(), Stream.of(condition)).toList(), computed, caught);
+                        variables,
+                        Stream.concat(reached.stream(), Stream.of(condition)).toList(),
+                        computed,
+                        caught);
     }
 
     Place catching(Set<String> codes) {

@@ -7,6 +7,7 @@ import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Composites;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.IntArrayOperators;
 import io.tidewater.dialect.function.PaddedKeys;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
@@ -74,6 +75,9 @@ final class PredicateAnalyzer {
             Expr result = values.size() == 2
                     ? apply(operator.symbol(), values.getFirst(), values.getLast())
                     : functions.call(operator.symbol(), values.getFirst());
+            if (!builtIn && expressions.followsPath()) {
+                result = IntArrayOperators.onPath(functions, operator.symbol(), values, result);
+            }
             return expressions.keepingRows(operator.symbol(), operands, result);
         } catch (PgException e) {
             throw e.at(operator.offset());

@@ -1,34 +1,34 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.List;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.ArrayList;
-import java.util.HashSet;
-import io.tidewater.dialect.rewrite.Junctions;
-import io.tidewater.dialect.syntax.Procedure;
-import io.tidewater.dialect.function.Functions;
-import io.tidewater.dialect.syntax.Query;
-import java.util.HashMap;
-import java.util.Set;
-import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.type.SqlType;
-import java.util.Map;
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.dialect.syntax.Node;
-import io.tidewater.pgsql.PgException;
-import io.tidewater.dialect.plan.Expr;
-import io.tidewater.table.schema.SourceFunction;
-import io.tidewater.dialect.plan.Call;
-import io.tidewater.dialect.function.Casts;
-import io.tidewater.dialect.ResultColumn;
-import io.tidewater.dialect.function.TextForms;
-import io.tidewater.dialect.plan.Core;
-import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.FunctionCatalog;
-import java.util.stream.Stream;
-import java.util.Collections;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.rewrite.Junctions;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Procedure;
 import io.tidewater.dialect.syntax.Procedure.Step;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.SourceFunction;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Turns a body in PL/pgSQL into one expression or query, by way of its {@link Course}. Each step is analyzed once. A variable stands
@@ -63,9 +63,8 @@ final class ProcedureInliner {
     ProcedureInliner(Analysis analysis, Invocation call, Procedure body) {
         this.analysis = analysis;
         this.functions = analysis.functions;
-        this.call = call.with(call.arguments().stream()
-                .map(Checks::inFrontOfSets)
-                .toList());
+        this.call =
+                call.with(call.arguments().stream().map(Checks::inFrontOfSets).toList());
         this.body = body;
         types = new DeclaredTypes(analysis);
     }
@@ -99,13 +98,14 @@ final class ProcedureInliner {
             enter();
             body.variables().forEach(this::declare);
             follow(List.of(body.block()));
-            return bounded(new Course(events).value(
-                    functions,
-                    exit -> switch (exit) {
-                        case Course.Return(var value) -> value;
-                        case Course.Raise raise -> raise.fault().raised(functions, ofEnd.type());
-                    },
-                    ofEnd));
+            return bounded(new Course(events)
+                    .value(
+                            functions,
+                            exit -> switch (exit) {
+                                case Course.Return(var value) -> value;
+                                case Course.Raise raise -> raise.fault().raised(functions, ofEnd.type());
+                            },
+                            ofEnd));
         } catch (PgException e) {
             throw e.state() == SqlState.STATEMENT_TOO_COMPLEX ? tooLarge() : e;
         }
@@ -238,7 +238,9 @@ final class ProcedureInliner {
         Procedure.Handler handler = handlers.getFirst();
         Expr catches = bounded(block.course.value(
                 functions,
-                exit -> exit instanceof Course.Raise raise ? raise.fault().isCaughtBy(handler.codes()) : Expr.bool(false),
+                exit -> exit instanceof Course.Raise raise
+                        ? raise.fault().isCaughtBy(handler.codes())
+                        : Expr.bool(false),
                 Expr.bool(false)));
         Course choices = block.course.withoutComputations();
         Variables atError = Variables.whereMeeting(Lists.transform(raises, Course.Raise::variables), values -> {
@@ -304,7 +306,8 @@ final class ProcedureInliner {
 
     /** The result is converted beyond the reach of any handler. */
     private void returnValue(Node value) {
-        Expr result = converted(compute(analyze(value)), call.columns().getFirst().type());
+        Expr result =
+                converted(compute(analyze(value)), call.columns().getFirst().type());
         events.add(new Course.Return(types.checkedResult(call, 0, result)));
     }
 
@@ -318,7 +321,8 @@ final class ProcedureInliner {
         requireFollowable(rows);
         var guard = new StepGuard(functions, place, rows.outerSlots());
         Plan guarded = guard.guarded(rows);
-        returned.add(filtered(open(new Input(guarded, given.names(), given.order(), given.sequence())), place.isReached()));
+        returned.add(
+                filtered(open(new Input(guarded, given.names(), given.order(), given.sequence())), place.isReached()));
         if (guard.failsLate()) {
             compute(Checks.computing(result(query)));
         } else {
@@ -344,7 +348,8 @@ final class ProcedureInliner {
     /** Adds to the course all that can fail in the values of one step. Every value of the body passes through here. */
     private List<Expr> compute(List<Expr> values) {
         // Subqueries that share a part must be rewritten together.
-        Expr written = values.size() == 1 ? values.getFirst() : Core.row(Collections.nCopies(values.size(), ""), values);
+        Expr written =
+                values.size() == 1 ? values.getFirst() : Core.row(Collections.nCopies(values.size(), ""), values);
         Expr whole = bounded(Checks.inFrontOfSets(written));
         requireFollowable(Plan.Select.of(Plan.Values.ONE_ROW, List.of(whole), List.of()));
         StepGuard guard = guardOf(whole);
@@ -353,7 +358,11 @@ final class ProcedureInliner {
         if (guard.failsOnRows() && !place.caught().isEmpty()) {
             throw refusal("it catches errors that depend on rows");
         } else if (!place.isPlain()) {
-            guard.earlyRisks().forEach(risk -> raiseIfFailing(risk, Checks.surelyComputes(whole, risk) || values.stream().allMatch(Expr::isKnownEarly)));
+            guard.earlyRisks()
+                    .forEach(risk -> raiseIfFailing(
+                            risk,
+                            Checks.surelyComputes(whole, risk)
+                                    || values.stream().allMatch(Expr::isKnownEarly)));
         } else if (!guard.earlyRisks().isEmpty()) {
             events.add(new Course.Computation(guarded, guard.earlyRisks()));
             place = place.after(guard.earlyRisks());

@@ -228,6 +228,10 @@ final class SelectAnalyzer {
                             Expr key = place.map(index -> columns.get(index).value())
                                     .orElseGet(() -> key(expressions, node));
                             ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
+                            if (select.groupingSets().size() > 1
+                                    && place.filter(this::repeatsColumn).isPresent()) {
+                                throw PgException.unsupported("a grouping set with a column that repeats another");
+                            }
                             if (!lifted.isEmpty()
                                     && !Collections.disjoint(Plan.slotsReadBy(List.of(key)), lifted.keySet())) {
                                 throw new PgException(
@@ -242,6 +246,14 @@ final class SelectAnalyzer {
                         })
                         .toList())
                 .toList();
+    }
+
+    /** PostgreSQL tells such keys apart by their places, and here equal values are one key. */
+    private boolean repeatsColumn(int place) {
+        return columns.stream()
+                .limit(place)
+                .map(NamedValue::value)
+                .anyMatch(columns.get(place).value()::equals);
     }
 
     /** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.function.Rivals;
 import io.tidewater.dialect.function.SourceOverloads;
 import io.tidewater.dialect.function.SourceOverloads.Argument;
 import io.tidewater.dialect.function.SourceOverloads.Candidate;
@@ -11,6 +12,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceRoutine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -110,6 +112,7 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
                         call.name(), arguments, new DeclaredTypes(expressions.analysis)::of)
                 .choose(candidates, call.variadic());
         Analysis analysis = expressions.analysis;
+        checkOwnCasts(analysis, candidates, arguments, match);
         if (call.schema() != null && !analysis.views.isInside()) {
             match.flatMap(it -> it.candidate().function())
                     .ifPresent(own ->
@@ -122,6 +125,27 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
             throw new PgException(SqlState.WRONG_OBJECT_TYPE, call.name() + " is not an aggregate or window function");
         }
         return new SourceCall(List.copyOf(values), match);
+    }
+
+    /** A cast of the source's own may be implicit, and so let another overload take an argument that has no exact match. */
+    private static void checkOwnCasts(
+            Analysis analysis,
+            List<Candidate> candidates,
+            List<Argument> arguments,
+            Optional<SourceOverloads.Match> match) {
+        if (analysis.catalog.routines(SourceRoutine.CAST).isEmpty() || analysis.views.isInside()) {
+            return;
+        }
+        var types = new DeclaredTypes(analysis);
+        for (int i = 0; i < arguments.size(); i++) {
+            SqlType given = arguments.get(i).type();
+            if (match.isEmpty() || types.of(match.get().wanted(i)).oid() != given.oid()) {
+                candidates.stream()
+                        .filter(each -> each.function().isPresent())
+                        .flatMap(each -> each.signature().parameters().stream())
+                        .forEach(wanted -> Rivals.checkCast(analysis.functions, given, types.of(wanted.type())));
+            }
+        }
     }
 
     private static Optional<List<Candidate>> candidates(Analysis analysis, Node.Call call) {

@@ -1,20 +1,21 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.List;
-import io.tidewater.dialect.type.Kind;
-import io.tidewater.dialect.rewrite.Junctions;
 import io.tidewater.dialect.function.Functions;
-import java.util.Set;
-import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.rewrite.Leakproof;
-import java.util.LinkedHashSet;
-import io.tidewater.dialect.plan.PlanMapper;
-import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Aggregate;
-import java.util.stream.Collectors;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.PlanMapper;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.rewrite.Junctions;
+import io.tidewater.dialect.rewrite.Leakproof;
+import io.tidewater.dialect.type.Kind;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * Finds what can fail in one step of a body in PL/pgSQL, and keeps it from failing for the calls that do not come to that step.
  * A {@code CASE} around the step is not enough, since settings and subqueries are computed ahead of it.
@@ -142,7 +143,8 @@ final class StepGuard extends PlanMapper {
         return value.type().kind().isNumber()
                 || (!value.type().isCollatable()
                         && !value.type().is(Kind.BOOL)
-                        && value.children().stream().allMatch(part -> part.type().kind().isString()));
+                        && value.children().stream()
+                                .allMatch(part -> part.type().kind().isString()));
     }
 
     private boolean canFail(Expr early) {

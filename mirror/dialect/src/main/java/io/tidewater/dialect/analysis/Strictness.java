@@ -4,10 +4,12 @@ import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.shape.Harmless;
 import io.tidewater.dialect.type.Kind;
+import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +23,8 @@ final class Strictness {
         return present(nullable(call));
     }
 
-    static Expr of(Functions functions, Invocation call, Expr body) {
+    static Expr of(Analysis analysis, Invocation call, Expr body) {
+        Functions functions = analysis.functions;
         boolean mayRefuseNull = !call.sql().checkedTypes().isEmpty();
         List<Expr> tests = present(nullable(call).filter(argument -> mayRefuseNull || !isNullWithout(argument, body)));
         if (tests.isEmpty()) {
@@ -30,6 +33,13 @@ final class Strictness {
             return Expr.nothing(body.type());
         }
         Expr all = Core.and(tests);
+        if (mayRefuseNull && mayCheckNull(analysis, call, body)) {
+            var refusal = Attempts.Fault.of(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a null argument of the STRICT function \"%s\", whose domain allows no null, is not supported"
+                            .formatted(call.function().name()));
+            return Choices.when(functions, List.of(all), List.of(body, refusal.raised(functions, body.type())));
+        }
         if (body.type().is(Kind.BOOL) && body.isRepeatable() && !body.isKnownEarly() && Harmless.cannotFail(body)) {
             // In this form a scan can still test the body's conditions. The body is then computed for nulls too.
             return Call.of(
@@ -41,6 +51,15 @@ final class Strictness {
         return body.type().is(Kind.NUMERIC)
                 ? Choices.when(functions, List.of(all), List.of(body, Expr.nothing(body.type())))
                 : Core.when(all, body, Expr.nothing(body.type()));
+    }
+
+    /** If PostgreSQL's planner inlines the call, the result's domain gets to refuse the null. Whether it does is not known. */
+    private static boolean mayCheckNull(Analysis analysis, Invocation call, Expr body) {
+        return !call.isProcedural()
+                && !call.returnsRows()
+                && !call.sql().definer()
+                && call.sql().settings().isEmpty()
+                && Evaluator.alwaysFails(new DeclaredTypes(analysis).checkedResult(call, 0, Expr.nothing(body.type())));
     }
 
     private static Stream<Expr> nullable(Invocation call) {

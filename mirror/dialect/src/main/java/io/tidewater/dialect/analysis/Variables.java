@@ -1,15 +1,16 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.List;
-import java.util.function.Function;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
-import java.util.Objects;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+
 /** What the variables of a body in PL/pgSQL hold at one place. */
 record Variables(Map<String, NamedValue> byName) {
     static final Variables NONE = new Variables(Map.of());
@@ -32,7 +33,8 @@ record Variables(Map<String, NamedValue> byName) {
         Map<String, NamedValue> all = new HashMap<>(paths.getFirst().byName);
         all.replaceAll((name, variable) -> variable.with(chosen(
                 paths.stream()
-                        .map(path -> Objects.requireNonNull(path.byName.get(name)).value())
+                        .map(path ->
+                                Objects.requireNonNull(path.byName.get(name)).value())
                         .toList(),
                 choice)));
         return new Variables(all);
@@ -53,7 +55,10 @@ record Variables(Map<String, NamedValue> byName) {
                 fields.stream().map(SqlType.Field::name).toList(),
                 IntStream.range(0, fields.size())
                         .mapToObj(i -> chosen(
-                                values.stream().map(row -> row.children().get(i)).toList(), choice))
+                                values.stream()
+                                        .map(row -> row.children().get(i))
+                                        .toList(),
+                                choice))
                         .toList());
     }
 

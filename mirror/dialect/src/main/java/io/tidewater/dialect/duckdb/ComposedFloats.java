@@ -3,7 +3,6 @@ package io.tidewater.dialect.duckdb;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.ExactFloatSums;
 import io.tidewater.dialect.function.FloatAggregates;
-import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.Site;
 import io.tidewater.dialect.plan.Aggregate;
@@ -56,22 +55,14 @@ final class ComposedFloats {
         Expr y = site.cast(Choices.once(site.at(0)), SqlType.FLOAT8);
         Expr x = site.cast(Choices.once(site.arguments().getLast()), SqlType.FLOAT8);
         Expr count = site.gather("count", y);
-        List<Expr> sums = (x.equals(y)
-                        ? Stream.of(pieces(site, x), product(site, x, x))
+        List<Expr> sums = (site.arguments().size() == 1
+                        ? Stream.of(List.of(x), product(site, x, x))
                         : Stream.of(
-                                pieces(site, x),
-                                product(site, x, x),
-                                pieces(site, y),
-                                product(site, y, y),
-                                product(site, x, y)))
+                                List.of(x), product(site, x, x), List.of(y), product(site, y, y), product(site, x, y)))
                 .flatMap(List::stream)
-                .<Expr>map(piece -> site.aggregate(AggregateFunction.SUM, SqlType.FLOAT8, piece))
+                .map(term -> ExactFloatSums.unrounded(new Site(site.functions(), List.of(term), site.clauses())))
                 .toList();
-        Expr exactly = site.call(
-                "#statistic_of_sums",
-                Expr.text(name),
-                count,
-                site.call("#list_text", Core.array(SqlType.FLOAT8, sums)));
+        Expr exactly = site.call("#statistic_of_sums", Expr.text(name), count, Core.array(SqlType.TEXT, sums));
         return site.clauses().window() != null
                 ? exactly
                 : Core.when(
@@ -85,12 +76,6 @@ final class ComposedFloats {
                                         row(site),
                                         Expr.integer(FloatAggregates.SMALL_GROUP))),
                         exactly);
-    }
-
-    /** Whether it is one of a statistic's sums of pieces, for which one order is as good as another. */
-    static boolean sumsPieces(Aggregate call) {
-        return call.function() == AggregateFunction.SUM
-                && call.arguments().getFirst().isCallOf(FunctionTable.operation("#minus"));
     }
 
     private static Expr row(Site site) {
@@ -108,18 +93,7 @@ final class ComposedFloats {
                 new Expr.Constant(site.arguments().size() == 2, SqlType.BOOL));
     }
 
-    /**
-     * The three pieces of 18 bits that a value is the sum of, and the value itself. Where values are close, so that the difference of their
-     * sums is all that counts, billions of such pieces add up without rounding.
-     */
-    private static List<Expr> pieces(Site site, Expr value) {
-        Expr high = leading(site, value, 18);
-        Expr rest = site.call("#minus", value, high);
-        Expr middle = site.call("#minus", leading(site, value, 36), high);
-        return List.of(high, middle, site.call("#minus", rest, middle), value);
-    }
-
-    /** The pieces of a rounded product, and by Dekker's method the negative of what the rounding lost. */
+    /** A rounded product, and by Dekker's method what that has too much. */
     private static List<Expr> product(Site site, Expr first, Expr second) {
         Expr product = site.call("#times", first, second);
         Expr excess = product;
@@ -128,8 +102,7 @@ final class ComposedFloats {
                 excess = site.call("#minus", excess, site.call("#times", left, right));
             }
         }
-        return Stream.concat(pieces(site, product).stream().limit(3), Stream.of(excess))
-                .toList();
+        return List.of(product, excess);
     }
 
     private static List<Expr> halves(Site site, Expr value) {

@@ -149,10 +149,7 @@ final class Ties {
         if (!dependsOnOrder(call) || call.clauses().distinct()) {
             return call;
         }
-        // Each sum sorts its own copy of its keys, and a statistic has up to twenty.
-        List<SortKey> keys = ComposedFloats.sumsPieces(call)
-                ? List.of(SortKey.ascending(call.arguments().getFirst()))
-                : sequence.after(order);
+        List<SortKey> keys = sequence.after(order);
         return new Aggregate(
                 call.function(), call.type(), call.arguments(), call.clauses().ordered(keys));
     }

@@ -96,6 +96,8 @@ public final class Casts {
                     : Core.relabel(elements, to);
         } else if (target.isString() || target == Kind.CHAR) {
             return toText(functions, value, to);
+        } else if (source == Kind.BPCHAR && to.isCitext()) {
+            return convert(functions, toText(functions, value, SqlType.TEXT), to);
         } else if (source.isString()) {
             return TextForms.read(functions, Core.relabel(value, SqlType.TEXT), to);
         } else if (source.isNumber() && target.isNumber()) {

@@ -56,10 +56,23 @@ public final class ExactFloatSums {
         table.scalar("#digits(text) text").sql("coalesce(CAST($0 AS VARCHAR), '')");
         table.scalar("#exact_sum(int4, int4, text, text%s) float8".formatted(", int8".repeat(2 * LIMBS)))
                 .javaOfAll(ExactFloatSums::total);
+        table.scalar("#unrounded_sum(int4, int4, text, text%s) text".formatted(", int8".repeat(2 * LIMBS)))
+                .javaOfAll(parts -> infinite(parts) != 0
+                        ? Double.toString(infinite(parts))
+                        : finite(parts).toDecimal().toString());
     }
 
     /** Of the call's one argument, which must be the same each time that it is computed. */
     public static Expr sum(Site site) {
+        return site.cast(site.call("#exact_sum", parts(site)), site.at(0).type());
+    }
+
+    /** The same with all its digits, as the text of a numeric. */
+    public static Expr unrounded(Site site) {
+        return site.call("#unrounded_sum", parts(site));
+    }
+
+    private static Expr[] parts(Site site) {
         SqlType type = site.at(0).type();
         Expr value = site.cast(site.at(0), SqlType.FLOAT8);
         List<Expr> parts = new ArrayList<>(List.of(
@@ -76,7 +89,7 @@ public final class ExactFloatSums {
                     site.call("#limb" + limb, value));
             parts.addAll(List.of(site.call("#high_word", sum), site.call("#low_word", sum)));
         }
-        return site.cast(site.call("#exact_sum", parts.toArray(Expr[]::new)), type);
+        return parts.toArray(Expr[]::new);
     }
 
     /** Whether the call's values are all finite, and one is beyond 1e140. */
@@ -91,21 +104,28 @@ public final class ExactFloatSums {
     }
 
     private static double total(Operation.Arguments parts) {
-        int precision = ((Long) parts.value(0)).intValue();
+        if (infinite(parts) != 0) {
+            return infinite(parts);
+        }
+        return (Long) parts.value(1) == 0 ? -0.0 : finite(parts).toFloat((Long) parts.value(0) == Float.PRECISION);
+    }
+
+    /** The sum of the values that are not finite. */
+    private static double infinite(Operation.Arguments parts) {
         long traits = (Long) parts.value(1);
-        double infinite = ((traits & ABOVE_ALL) == 0 ? 0 : Double.POSITIVE_INFINITY)
+        return ((traits & ABOVE_ALL) == 0 ? 0 : Double.POSITIVE_INFINITY)
                 + ((traits & BELOW_ALL) == 0 ? 0 : Double.NEGATIVE_INFINITY)
                 + ((traits & NAN) == 0 ? 0 : Double.NaN);
-        if (infinite != 0 || traits == 0) {
-            return traits == 0 ? -0.0 : infinite;
-        }
+    }
+
+    private static ExactSum finite(Operation.Arguments parts) {
         ExactSum sum = beyond((String) parts.value(2), 0).plus(beyond((String) parts.value(3), LEAST_EXPONENT));
         for (int limb = 0; limb < LIMBS; limb++) {
             int at = 4 + 2 * limb;
             sum = sum.plus(new ExactSum(BigInteger.valueOf((Long) parts.value(at)), (1 - limb) * LIMB_BITS))
                     .plus(new ExactSum(BigInteger.valueOf((Long) parts.value(at + 1)), -limb * LIMB_BITS));
         }
-        return sum.toFloat(precision == Float.PRECISION);
+        return sum;
     }
 
     private static ExactSum beyond(String digits, int exponent) {

@@ -7,6 +7,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Moments;
+import io.tidewater.dialect.value.Numerics;
 import java.util.List;
 import java.util.Locale;
 
@@ -52,9 +53,13 @@ public final class FloatAggregates {
         table.scalar("#statistic(text, text, bool) float8")
                 .java((String name, String list, Boolean pairs) ->
                         Moments.of(list, pairs).statistic(name));
-        table.scalar("#statistic_of_sums(text, int8, text) float8")
-                .java((String name, Long count, String sums) ->
-                        Moments.ofSums(count, sums).statistic(name));
+        table.scalar("#statistic_of_sums(text, int8, text[]) float8")
+                .java((String name, Long count, List<String> sums) -> count == 0
+                        ? null
+                        : Moments.ofSums(
+                                        count,
+                                        sums.stream().map(Numerics::parse).toList())
+                                .statistic(name));
         table.scalar("#times(float8, float8) float8").sql("($0 * $1)");
         table.scalar("#minus(float8, float8) float8").sql("($0 - $1)");
         table.scalar("#over_frames(text, text, text, text) text")

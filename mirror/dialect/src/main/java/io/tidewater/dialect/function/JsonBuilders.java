@@ -3,6 +3,7 @@ package io.tidewater.dialect.function;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
@@ -58,15 +59,13 @@ final class JsonBuilders {
                     : site.gather("string_agg", element.apply(site.at(0)), Expr.text(", "));
             return site.inline("'[' || ltrim($1, $2) || ']'", elements, start);
         });
-        both(
-                table::aggregate,
-                "T_object_agg(any, any)",
-                site -> site.inline(
-                        "'{ ' || $1 || ' }'",
-                        site.gather(
-                                "string_agg",
-                                site.filtered(member(site, site.at(0), " : ", site.at(1))),
-                                Expr.text(", "))));
+        both(table::aggregate, "T_object_agg(any, any)", site -> {
+            Expr members = site.clauses().distinct()
+                    ? distinctMembers(site)
+                    : site.gather(
+                            "string_agg", site.filtered(member(site, site.at(0), " : ", site.at(1))), Expr.text(", "));
+            return site.inline("'{ ' || $1 || ' }'", members);
+        });
         table.scalar("#quote(text) text").java((String text) -> JsonValue.quote(text));
         table.scalar("#json_number(text) text")
                 .java((String text) ->
@@ -74,6 +73,27 @@ final class JsonBuilders {
         table.scalar("#json_moment(text) text")
                 .java((String text) -> JsonValue.quote(
                         text.replaceFirst(" (?=\\d)", "T").replaceFirst("(T[^+-]*[+-]\\d\\d)( BC)?$", "$1:00$2")));
+    }
+
+    /** PostgreSQL compares and sorts keys and values in their own types. */
+    private static Expr distinctMembers(Site site) {
+        List<Expr> pair = Lists.transform(site.arguments(), each -> Casts.known(site.functions(), each));
+        List<SortKey> ascending = pair.stream()
+                .limit(site.clauses().order().size())
+                .map(each -> SortKey.ascending(Comparisons.orderKey(site.functions(), each)))
+                .toList();
+        if (!site.clauses().order().equals(ascending)) {
+            throw PgException.unsupported("DISTINCT with this ORDER BY in an aggregate that builds an object");
+        }
+        Expr pairs = AggregateFunctions.unordered(site).gather("array_agg", Core.row(List.of("key", "value"), pair));
+        Expr members = Expr.Each.of(
+                pairs,
+                each -> member(
+                        site,
+                        Core.fields(each).getFirst(),
+                        " : ",
+                        Core.fields(each).getLast()));
+        return site.call("#join", members, Expr.text(", "));
     }
 
     /** Defines a function for json and for jsonb by the text that it builds. */

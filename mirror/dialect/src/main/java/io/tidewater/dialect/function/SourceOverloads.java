@@ -1,10 +1,10 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.pgsql.type.UserType;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.schema.SourceFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -106,7 +106,8 @@ public final class SourceOverloads {
     private boolean takesNamedRow(Match match) {
         return IntStream.range(0, types.size())
                 .anyMatch(i -> types.get(i).is(Kind.RECORD)
-                        && (match.wanted(i).relation() != 0 || match.wanted(i).fields().isPresent()));
+                        && (match.wanted(i).relation() != 0
+                                || match.wanted(i).fields().isPresent()));
     }
 
     /** The same goes for an array of rows, and for a column of a composite type, which fit no parameter of that type here. */
@@ -117,7 +118,8 @@ public final class SourceOverloads {
             return wanted.scalar().identity() instanceof UserType
                     && (given.is(Kind.ARRAY)
                             ? wanted.is(Kind.ARRAY) && given.element().is(Kind.RECORD)
-                            : given.equals(wanted) && typeOf.apply(match.wanted(i)).is(Kind.RECORD));
+                            : given.equals(wanted)
+                                    && typeOf.apply(match.wanted(i)).is(Kind.RECORD));
         });
     }
 

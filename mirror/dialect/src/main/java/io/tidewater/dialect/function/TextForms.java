@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
@@ -226,7 +227,8 @@ public final class TextForms {
                 List<Expr> texts = Core.fields(value).stream()
                         .map(field -> print(functions, field))
                         .toList();
-                yield Core.ifPresent(value, functions.call("#print_record", Core.array(SqlType.TEXT, texts)));
+                Expr printed = functions.call("#print_record", Core.array(SqlType.TEXT, texts));
+                yield Core.ifPresent(value, Derivation.of(SqlType.TEXT).mark(printed));
             }
             case TIMESTAMPTZ -> functions.call("#print", value, functions.zone());
             default ->

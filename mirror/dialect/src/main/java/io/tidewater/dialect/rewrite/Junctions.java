@@ -1,13 +1,14 @@
 package io.tidewater.dialect.rewrite;
 
-import java.util.List;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
-import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+
 /** Writes a choice between a truth and another test as {@code AND} or {@code OR}, by which scans can be narrowed. */
 public final class Junctions {
     private Junctions() {}

@@ -194,7 +194,8 @@ final class ProcedureParser {
             if (isCode) {
                 state = state(in.expectString());
             } else {
-                var absent = new Procedure.Raise(SqlState.NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
+                var absent =
+                        new Procedure.Raise(SqlState.NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
                 steps.add(new Procedure.If(new Node.IsNull(argument(), false), List.of(absent), List.of()));
             }
         }
@@ -206,7 +207,8 @@ final class ProcedureParser {
     }
 
     private Node argument() {
-        return Parser.expression(textBefore(token -> token.isSymbol(",") || token.isSymbol(";") || token.isKeyword("using")));
+        return Parser.expression(
+                textBefore(token -> token.isSymbol(",") || token.isSymbol(";") || token.isKeyword("using")));
     }
 
     private Step selectInto() {

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 
 /**
@@ -7,6 +8,8 @@ import java.math.BigInteger;
  * order or in parts, and be taken away again.
  */
 public record ExactSum(BigInteger units, int exponent) {
+    public static final ExactSum ZERO = new ExactSum(BigInteger.ZERO, 0);
+
     /** Of one finite term. */
     public static ExactSum of(double term) {
         int exponent = Math.max(Math.getExponent(term), Double.MIN_EXPONENT) - (Double.PRECISION - 1);
@@ -22,6 +25,12 @@ public record ExactSum(BigInteger units, int exponent) {
         int least = Math.min(exponent, other.exponent);
         return new ExactSum(
                 units.shiftLeft(exponent - least).add(other.units.shiftLeft(other.exponent - least)), least);
+    }
+
+    public BigDecimal toDecimal() {
+        return exponent >= 0
+                ? new BigDecimal(units.shiftLeft(exponent))
+                : new BigDecimal(units.multiply(BigInteger.valueOf(5).pow(-exponent)), -exponent);
     }
 
     /** The nearest real or double. It fails as PostgreSQL does if there is none. */

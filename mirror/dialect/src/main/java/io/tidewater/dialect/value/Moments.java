@@ -7,9 +7,9 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sums from which PostgreSQL computes every statistic of floats, and its very steps to them. */
@@ -30,51 +30,39 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
     }
 
     /**
-     * Without rounding on the way.
+     * Without rounding on the way, so that the order of the rows cannot show.
      *
-     * @param parts four each for x and x², and of a pair for y, y² and xy: three that add up to it, and then for a value its rounded sum, and
-     *     for a product what the three have too much
+     * @param sums of x and x², and for a pair also of y, y² and xy. A product has two: of its rounded values, and of what those have too
+     *     much. Each is an exact decimal, or a double if it is not finite.
      */
-    public static Moments ofSums(long count, double[] parts) {
-        double sxx = Double.isFinite(parts[3]) ? spread(count, parts, 4, 0, 0) : Double.NaN;
-        if (parts.length == 8) {
-            return new Moments(count, parts[3], sxx, parts[3], sxx, sxx);
+    public static Moments ofSums(long count, List<Number> sums) {
+        double sx = sums.get(0).doubleValue();
+        double sxx = spread(count, sums, 1, 0, 0);
+        return sums.size() == 3
+                ? new Moments(count, sx, sxx, sx, sxx, sxx)
+                : new Moments(
+                        count,
+                        sx,
+                        sxx,
+                        sums.get(3).doubleValue(),
+                        spread(count, sums, 4, 3, 3),
+                        spread(count, sums, 6, 0, 3));
+    }
+
+    /** The sum of the products of two values' distances from their means, by the places of their sums. */
+    private static double spread(long count, List<Number> sums, int product, int first, int second) {
+        if (!(sums.get(first) instanceof BigDecimal left && sums.get(second) instanceof BigDecimal right)) {
+            return Double.NaN;
         }
-        double syy = Double.isFinite(parts[11]) ? spread(count, parts, 12, 8, 8) : Double.NaN;
-        return new Moments(
-                count,
-                parts[3],
-                sxx,
-                parts[11],
-                syy,
-                Double.isNaN(sxx + syy) ? Double.NaN : spread(count, parts, 16, 0, 8));
-    }
-
-    /** The same, from DuckDB's text for a list of the parts. */
-    public static Moments ofSums(long count, String parts) {
-        return ofSums(count, numbers(parts));
-    }
-
-    /** The sum of the products of two values' distances from their means, by where the parts of their sums begin. */
-    private static double spread(long count, double[] parts, int product, int first, int second) {
-        BigDecimal products = exact(parts, product, 3).subtract(exact(parts, product + 3, 1));
-        BigDecimal spread = products.subtract(
-                exact(parts, first, 3).multiply(exact(parts, second, 3)).divide(BigDecimal.valueOf(count), FINE));
-        if (first == second && spread.signum() < 0) {
-            // The squares were too small for a double.
-            return 0;
-        }
-        // What is left of equal values is the rounding of the fourth sum.
-        return spread.abs().compareTo(products.abs().scaleByPowerOfTen(-26)) <= 0 ? 0 : spread.doubleValue();
-    }
-
-    private static BigDecimal exact(double[] parts, int from, int count) {
-        if (!Arrays.stream(parts, from, from + count).allMatch(Double::isFinite)) {
+        if (!(sums.get(product) instanceof BigDecimal rounded && sums.get(product + 1) instanceof BigDecimal excess)) {
             throw PgException.unsupported("a statistic of many floats beyond 1e140");
         }
-        return Arrays.stream(parts, from, from + count)
-                .mapToObj(BigDecimal::new)
-                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        BigDecimal rows = BigDecimal.valueOf(count);
+        BigDecimal spread = rounded.subtract(excess).multiply(rows).subtract(left.multiply(right));
+        // Squares can be too small for a double.
+        return first == second && spread.signum() < 0
+                ? 0
+                : spread.divide(rows, FINE).doubleValue();
     }
 
     /**

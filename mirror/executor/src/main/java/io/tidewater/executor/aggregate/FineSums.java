@@ -1,33 +1,50 @@
 package io.tidewater.executor.aggregate;
 
+import io.tidewater.dialect.value.ExactSum;
 import io.tidewater.dialect.value.Moments;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
-/** The sums that {@link Moments#ofSums} takes, of values and products that are cut into the same pieces as DuckDB's are. */
+/** The exact sums that {@link Moments#ofSums} takes, of the same terms as DuckDB's. Each is kept as in {@link FloatSums}. */
 final class FineSums {
+    /** Greater terms stay out of the doubles, which therefore never overflow. */
+    private static final double HUGE = 1e280;
+
     private final boolean pairs;
-    private final double[] parts;
+    private final double[] rounded;
+    private final double[] lost;
+    private final double[] notFinite;
+    private final ExactSum[] rests;
     private long count;
 
     FineSums(boolean pairs) {
         this.pairs = pairs;
-        parts = new double[pairs ? 20 : 8];
+        rounded = new double[pairs ? 8 : 3];
+        lost = new double[rounded.length];
+        notFinite = new double[rounded.length];
+        rests = new ExactSum[rounded.length];
+        Arrays.fill(rests, ExactSum.ZERO);
     }
 
     void add(double y, double x) {
         count++;
-        addPieces(0, x, x);
-        addProduct(4, x, x);
+        addTerm(0, x);
+        addProduct(1, x, x);
         if (pairs) {
-            addPieces(8, y, y);
-            addProduct(12, y, y);
-            addProduct(16, x, y);
+            addTerm(3, y);
+            addProduct(4, y, y);
+            addProduct(6, x, y);
         }
     }
 
     void addAll(FineSums other) {
         count += other.count;
-        Arrays.setAll(parts, at -> parts[at] + other.parts[at]);
+        for (int at = 0; at < rounded.length; at++) {
+            addUsual(at, other.rounded[at]);
+            addUsual(at, other.lost[at]);
+            notFinite[at] += other.notFinite[at];
+            rests[at] = rests[at].plus(other.rests[at]);
+        }
     }
 
     long count() {
@@ -35,30 +52,54 @@ final class FineSums {
     }
 
     Moments moments() {
-        return Moments.ofSums(count, parts);
+        return Moments.ofSums(
+                count, IntStream.range(0, rounded.length).mapToObj(this::sum).toList());
     }
 
-    /** Three of 18 bits each, and then a fourth part. */
-    private void addPieces(int at, double value, double fourth) {
-        double high = leading(value, 18);
-        double middle = leading(value, 36) - high;
-        parts[at] += high;
-        parts[at + 1] += middle;
-        parts[at + 2] += value - high - middle;
-        parts[at + 3] += fourth;
+    private Number sum(int at) {
+        if (notFinite[at] != 0) {
+            return notFinite[at];
+        }
+        return ExactSum.of(rounded[at])
+                .plus(ExactSum.of(lost[at]))
+                .plus(rests[at])
+                .toDecimal();
+    }
+
+    private void addTerm(int at, double term) {
+        if (Math.abs(term) <= HUGE) {
+            addUsual(at, term);
+        } else if (Double.isFinite(term)) {
+            rests[at] = rests[at].plus(ExactSum.of(term));
+        } else {
+            notFinite[at] += term;
+        }
+    }
+
+    private void addUsual(int at, double term) {
+        double sum = rounded[at] + term;
+        double error = FloatSums.roundingError(rounded[at], term, sum);
+        double errors = lost[at] + error;
+        double rest = FloatSums.roundingError(lost[at], error, errors);
+        rounded[at] = sum;
+        lost[at] = errors;
+        if (rest != 0) {
+            rests[at] = rests[at].plus(ExactSum.of(rest));
+        }
     }
 
     /** The rounded product, and by Dekker's method what that has too much. */
     private void addProduct(int at, double first, double second) {
         double product = first * second;
-        double a = leading(first, 26);
-        double b = leading(second, 26);
-        addPieces(at, product, product - a * b - a * (second - b) - (first - a) * b - (first - a) * (second - b));
+        double a = leadingHalf(first);
+        double b = leadingHalf(second);
+        addTerm(at, product);
+        addTerm(at + 1, product - a * b - a * (second - b) - (first - a) * b - (first - a) * (second - b));
     }
 
-    /** The value rounded to so many bits, by Veltkamp's method. */
-    private static double leading(double value, int bits) {
-        double scaled = value * (double) ((1L << (Double.PRECISION - bits)) + 1);
+    /** The value rounded to 26 bits, by Veltkamp's method. */
+    private static double leadingHalf(double value) {
+        double scaled = value * (0x1p27 + 1);
         return scaled - (scaled - value);
     }
 }

@@ -80,7 +80,7 @@ final class FloatSums extends Totals {
     }
 
     /** Exactly what the sum of two doubles lacks, by Knuth's method. */
-    private static double roundingError(double first, double second, double sum) {
+    static double roundingError(double first, double second, double sum) {
         double ofSecond = sum - first;
         return (first - (sum - ofSecond)) + (second - ofSecond);
     }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** A {@link FloatStatistic} keeps each group's sums, and its rows too for as long as it may prove small. */
 final class GrowingStatistic implements Accumulator {
-    private static final int BYTES_PER_GROUP = 200;
+    private static final int BYTES_PER_GROUP = 350;
 
     private final FloatStatistic statistic;
     private final KeptRows early = new KeptRows();

@@ -196,6 +196,9 @@ public final class CatalogRows {
     public Optional<Long> relationId(String schema, String name) {
         if (schema.equals("pg_temp")) {
             return relationId(TemporaryRelation.SCHEMA, name);
+        } else if (schema.isEmpty()
+                && relationId(TemporaryRelation.SCHEMA, name).isEmpty()) {
+            namespace.own().requireOneMeaning(name, path.schemas());
         }
         return entries.get().stream()
                 .filter(entry -> entry.name().equals(name)

@@ -132,7 +132,9 @@ public record Mirrored(TableSchema schema, boolean feed) {
                 (name, type) -> new ResultColumn(name, type.plain(), type.modifier());
         relation()
                 .columns()
-                .forEach(column -> all.put(Column.place(column.id()), of.apply(column.name(), column.declared())));
+                .forEach(column -> all.put(
+                        Column.place(column.id()),
+                        of.apply(column.name(), column.declared()).collated(column.collation())));
         computedColumns().forEach(column -> all.put(column.id(), of.apply(column.name(), column.type())));
         return List.copyOf(all.values());
     }

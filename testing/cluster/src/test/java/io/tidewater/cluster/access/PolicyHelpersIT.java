@@ -1,41 +1,37 @@
 package io.tidewater.cluster.access;
 
-import java.nio.file.Path;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.sql.DriverManager;
-import io.tidewater.testkit.tenants.HelperBodies;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Set;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.Map;
-import io.tidewater.cluster.TestCluster;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
-import io.tidewater.testkit.TestPostgres;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.stream.Collectors;
-import java.util.Random;
-import org.junit.jupiter.api.AfterAll;
-import io.tidewater.testkit.QueryExecutor;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
 import static io.tidewater.cluster.TestCluster.update;
 import static io.tidewater.testkit.tenants.TenantQueries.ask;
 import static io.tidewater.testkit.tenants.TenantQueries.essence;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.QueryExecutor;
+import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
-import java.net.URI;
+import io.tidewater.testkit.tenants.HelperBodies;
 import io.tidewater.testkit.tenants.Tenant;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A policy's function in PL/pgSQL gives PostgreSQL's rows and errors, or is refused. */
 class PolicyHelpersIT {
@@ -92,7 +88,8 @@ class PolicyHelpersIT {
         cluster.awaitPostgres();
 
         List<Reading> readings = tables.entrySet().stream()
-                .flatMap(table -> read(table.getKey(), table.getValue(), 1 + random.nextInt(HelperBodies.ROWS)).stream())
+                .flatMap(
+                        table -> read(table.getKey(), table.getValue(), 1 + random.nextInt(HelperBodies.ROWS)).stream())
                 .toList();
 
         assertThat(readings.stream().filter(each -> !each.isExact() && !each.isRefused() && !each.hasAnotherError()))
@@ -121,7 +118,10 @@ class PolicyHelpersIT {
                         "org <= @",
                         "DECLARE n int := 0; BEGIN %s RETURN n; END".formatted(rights.replace("@", "n := "))),
                 Arguments.of(
-                        "many_returns", "int", "org <= @", "BEGIN %s RETURN 0; END".formatted(rights.replace("@", "RETURN "))),
+                        "many_returns",
+                        "int",
+                        "org <= @",
+                        "BEGIN %s RETURN 0; END".formatted(rights.replace("@", "RETURN "))),
                 Arguments.of(
                         "many_inner_returns",
                         "int",

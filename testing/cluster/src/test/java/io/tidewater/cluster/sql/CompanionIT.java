@@ -216,7 +216,7 @@ class CompanionIT {
     void aPolicyOrAViewsOwnerThatCannotBeFollowedStillRefuses() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertThat(rows(tenant, "SELECT tenant_or_none()")).containsExactly("-1");
- assertFails(tenant, "SELECT count_notes()", "42704", "app.tenant");
+            assertFails(tenant, "SELECT count_notes()", "42704", "app.tenant");
             update(tenant, "SET app.tenant = 1");
             assertFails(tenant, "SELECT count(*) FROM drafts", "0A000", "procedural");
             assertFails(tenant, "CREATE TEMP TABLE t AS TABLE drafts", "0A000", "procedural");

@@ -111,7 +111,7 @@ class FunctionsIT {
             factorial_of(3)      | factorial_of | it calls itself
             zoned(now())         | zoned        | it sets timezone
             capped()             | capped       | it sets app.max_cost
-            own_path()           | own_path     | it may read search_path
+            told_path()          | told_path    | it may read search_path
             age_of_trips()       | age_of_trips | by the type of a row
             checked(1)           | checked      | the domain public.tally has constraints
             any_org()            | any_org      | volatile
@@ -146,6 +146,22 @@ class FunctionsIT {
     }
 
     @Test
+    void aCallIsRefusedWherePostgresMayFail() throws SQLException {
+        change("""
+                CREATE FUNCTION rung(plan) RETURNS int IMMUTABLE RETURN 7; CREATE CAST (plan AS int) WITH FUNCTION rung AS IMPLICIT;
+                CREATE FUNCTION quote_nullable(int) RETURNS text RETURN 'own'""");
+        try {
+            for (String query :
+                    List.of("SELECT priced(nullif(id, 1)) FROM orgs", "SELECT quote_nullable(plan) FROM orgs")) {
+                assertThat(failure(source, query)).containsPattern("^(23502|42725)");
+                assertThat(failure(live, query)).startsWith("0A000");
+            }
+        } finally {
+            change("DROP FUNCTION rung, public.quote_nullable(int) CASCADE");
+        }
+    }
+
+    @Test
     void checkListsJustWhatIsRefused() {
         assertThat(checked.substring(checked.indexOf("will be refused"))
                         .lines()
@@ -154,8 +170,10 @@ class FunctionsIT {
                 .containsExactly(
                         "view public.asking",
                         "view public.cataloguing",
+                        "function public.age_of_trips()",
                         "function public.any_org()",
                         "function public.asks()",
+                        "function public.capped()",
                         "function public.checked(integer)",
                         "function public.factorial_of(integer)",
                         "function public.kind(boolean)",
@@ -167,6 +185,7 @@ class FunctionsIT {
                         "function public.relays()",
                         "function public.searches(text)",
                         "function public.sets()",
+                        "function public.told_path()",
                         "function public.two_steps()",
                         "function public.writes()",
                         "function public.zoned(timestamp with time zone)",

@@ -113,7 +113,7 @@ CREATE FUNCTION priced(n numeric) RETURNS price LANGUAGE sql STRICT AS 'SELECT n
 CREATE FUNCTION no_price() RETURNS price LANGUAGE sql AS 'SELECT 1 WHERE false';
 CREATE FUNCTION signed(who initials, n int) RETURNS TABLE (whom text, p price) LANGUAGE sql AS 'SELECT who, nullif(i, 3) / 3.0 FROM generate_series(1, n) i';
 CREATE FUNCTION capped() RETURNS text LANGUAGE sql SET app.max_cost = 10 AS $$ SELECT current_setting('app.max_cost', true) $$;
-CREATE FUNCTION own_path() RETURNS text LANGUAGE sql SET search_path = pg_catalog AS $$ SELECT current_setting('search_path') $$;
+CREATE FUNCTION told_path() RETURNS text LANGUAGE sql SET search_path = pg_catalog AS $$ SELECT current_setting('search_path') $$;
 CREATE TABLE old_trips (LIKE trips INCLUDING ALL);
 CREATE FUNCTION age_of(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'new' $$;
 CREATE FUNCTION age_of(old_trips) RETURNS text LANGUAGE sql AS $$ SELECT 'old' $$;

@@ -77,7 +77,7 @@ public record Campaign(String kind, long firstSeed, long queries, int threads) {
                 Shrinker.branches(small).map(Drawn::form).distinct().limit(2).collect(Collectors.joining("  of  "));
         report.add(
                 Outcome.DIFFERENT,
-                verdict.cause() + " in " + forms,
+                verdict.cause() + " in " + (forms.isEmpty() ? small.text() : forms),
                 example(origin, small, small.equals(query) ? verdict : judge.judge(small)));
     }
 

@@ -1,11 +1,12 @@
 package io.tidewater.testkit.tenants;
 
-import java.util.Set;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** Policies that call functions in PL/pgSQL, with drawn bodies. The reader is in {@code app.who}, and may be malformed. */
 public final class HelperBodies {
     public static final List<String> READERS = List.of("1", "2", "3", "0", "", "x");
@@ -115,10 +116,12 @@ public final class HelperBodies {
     }
 
     private String body() {
-        return block(DEPTH, () -> (hasRecord ? fetchRecord() : "")
-                + steps(DEPTH)
-                + steps(DEPTH)
-                + (draw.oneIn(20) ? "" : result == Result.SET ? returnQuery() : leave()));
+        return block(
+                DEPTH,
+                () -> (hasRecord ? fetchRecord() : "")
+                        + steps(DEPTH)
+                        + steps(DEPTH)
+                        + (draw.oneIn(20) ? "" : result == Result.SET ? returnQuery() : leave()));
     }
 
     private String block(int depth, Supplier<String> steps) {
@@ -169,7 +172,8 @@ public final class HelperBodies {
             case 3 -> "%s := %s;\n".formatted(declaresFound ? "found" : "ok", truth());
             case 4 -> draw.oneOf("t := a;\n", "t := me();\n", "b := me();\n", risky("a := t;\n", "b := a;\n"));
             case 5 -> "SELECT shop, tag INTO a, %s %s ORDER BY shop, who;\n".formatted(risky("b", "t"), staff());
-            case 6 -> "SELECT %s INTO b %s;\n".formatted(draw.oneOf(risky("count(*)", "min(shop)"), "max(shop)"), staff());
+            case 6 ->
+                "SELECT %s INTO b %s;\n".formatted(draw.oneOf(risky("count(*)", "min(shop)"), "max(shop)"), staff());
             case 7 -> "PERFORM 1 %s;\n".formatted(staff());
             case 8 -> "RAISE DEBUG 'at %%', %s%s;\n".formatted(number(), draw.oneIn(5) ? " USING HINT = t" : "");
             default -> result == Result.SET ? returnQuery() : hasRecord ? fetchRecord() : "SELECT b, a INTO a, b;\n";

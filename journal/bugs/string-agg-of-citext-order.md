@@ -1,0 +1,11 @@
+# `string_agg(tag ORDER BY tag)` of `citext` ignored case
+
+**Found by** an independent tester (a model), who read the code and aimed at it on a real cluster.
+
+**How it showed.** It gave `apple Pear` where the source gave `Pear apple`.
+
+**Cause.** PostgreSQL matches the sort key to the argument despite its implicit cast, and so sorts text.
+
+**Fix.** So does the dialect, where it adds that cast.
+
+**Test.** `RoutesFuzzIT`, by `people.grammar`.
