@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The expressions that several grouping sets group by, each computed into a slot of its own. A set makes the keys that it
@@ -59,6 +60,11 @@ final class GroupingKeys {
             plain.analysis.literals.pinAllIn(other);
         }
         return same;
+    }
+
+    /** @param written null for a column of a star */
+    List<Object> formOf(@Nullable Node written, Expr value) {
+        return written == null ? List.of(Node.Name.class) : form(withoutIdleCasts(written, value));
     }
 
     boolean isEmpty() {

@@ -229,7 +229,8 @@ final class SelectAnalyzer {
                                     .orElseGet(() -> key(expressions, node));
                             ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
                             if (select.groupingSets().size() > 1
-                                    && place.filter(this::repeatsColumn).isPresent()) {
+                                    && place.filter(index -> repeatsColumn(index, computed))
+                                            .isPresent()) {
                                 throw PgException.unsupported("a grouping set with a column that repeats another");
                             }
                             if (!lifted.isEmpty()
@@ -249,11 +250,11 @@ final class SelectAnalyzer {
     }
 
     /** PostgreSQL tells such keys apart by their places, and here equal values are one key. */
-    private boolean repeatsColumn(int place) {
-        return columns.stream()
-                .limit(place)
-                .map(NamedValue::value)
-                .anyMatch(columns.get(place).value()::equals);
+    private boolean repeatsColumn(int place, GroupingKeys keys) {
+        Expr value = columns.get(place).value();
+        return IntStream.range(0, place)
+                .anyMatch(other -> columns.get(other).value().equals(value)
+                        && keys.formOf(written.get(other), value).equals(keys.formOf(written.get(place), value)));
     }
 
     /** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */

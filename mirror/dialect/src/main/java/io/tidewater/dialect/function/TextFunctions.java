@@ -151,12 +151,13 @@ final class TextFunctions {
         table.scalar("convert_to(text, text) bytea")
                 .java((String text, String encoding) -> ValueText.bytea(text.getBytes(utf8(encoding))));
         table.scalar("convert_from(bytea, name) text").java((String data, String encoding) -> {
+            Charset charset = utf8(encoding);
             byte[] bytes = ValueText.bytes(data);
             if (!Utf8.isWellFormed(bytes) || Bytes.contains(bytes, (byte) 0)) {
                 throw new PgException(
                         SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
             }
-            return new String(bytes, utf8(encoding));
+            return new String(bytes, charset);
         });
         table.scalar("md5(text) text").both("md5($0)", a -> md5(a.bytes(0)));
         table.scalar("md5(bytea) text").both("md5($0)", a -> md5(ValueText.bytes(a.text(0))));

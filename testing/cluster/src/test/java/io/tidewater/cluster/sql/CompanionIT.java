@@ -213,6 +213,14 @@ class CompanionIT {
     }
 
     @Test
+    void bytesOfAnotherEncodingAreNotCheckedAsUtf8() throws SQLException {
+        try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
+            assertThat(rows(tenant, "SELECT convert_from(decode('fc', 'hex'), 'LATIN1')"))
+                    .containsExactly("ü");
+        }
+    }
+
+    @Test
     void aPolicyOrAViewsOwnerThatCannotBeFollowedStillRefuses() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertThat(rows(tenant, "SELECT tenant_or_none()")).containsExactly("-1");
