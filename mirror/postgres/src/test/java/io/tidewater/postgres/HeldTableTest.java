@@ -83,11 +83,8 @@ class HeldTableTest {
             """)
     void otherTablesGoOnAndTheHeldOneFollowsWithoutACopy(String table, String slow, String meanwhile) {
         int id = hold(table, slow);
-        rig.sql(meanwhile.startsWith("TRUNCATE") ? "SELECT" : meanwhile, "INSERT INTO other VALUES (1)");
+        rig.sql(meanwhile, "INSERT INTO other VALUES (1)");
         long end = awaitPosition();
-        if (meanwhile.startsWith("TRUNCATE")) {
-            rig.sql(meanwhile);
-        }
 
         reads.complete(null);
 
@@ -131,6 +128,20 @@ class HeldTableTest {
         rig.assertMirrored();
         rig.sql(later);
         rig.assertMirrored();
+    }
+
+    @Test
+    void aTruncationComesAfterTheHeldChangesInTheFeed() {
+        hold("hits", "DELETE FROM hits WHERE n = 1");
+        long held = rig.published().position().value();
+        rig.sql("INSERT INTO hits VALUES (7)", "TRUNCATE hits", "INSERT INTO hits VALUES (8)", "TRUNCATE hits");
+        awaitPosition();
+
+        reads.complete(null);
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "hits"), held))
+                .containsExactly("delete", "delete", "delete", "insert", "truncate", "insert", "truncate");
     }
 
     /** Its rows have gone to the store ahead of its commit, and so would pass those that are held. */

@@ -27,8 +27,15 @@ final class HeldTable extends TableCopy {
     private static final Duration TIME_PER_STEP = Duration.ofMillis(20);
     private static final Duration SILENCE = Duration.ofMillis(1);
 
-    /** @param after how many changes come before it */
-    private record Queued(long after, LaterScan scan) {}
+    /** What takes its turn among the changes of rows. */
+    private sealed interface Queued {
+        /** How many of those come before it. */
+        long after();
+    }
+
+    private record QueuedScan(long after, LaterScan scan) implements Queued {}
+
+    private record QueuedTruncation(long after) implements Queued {}
 
     /** @param after the end of the last commit that lacks some of the changes before it */
     private record Due(long after, LaterScan scan) {}
@@ -57,7 +64,11 @@ final class HeldTable extends TableCopy {
     }
 
     void scanLater(LaterScan later) {
-        queued.add(new Queued(passed + held.size(), later));
+        queued.add(new QueuedScan(passed + held.size(), later));
+    }
+
+    void truncateLater() {
+        queued.add(new QueuedTruncation(passed + held.size()));
     }
 
     @Override
@@ -96,12 +107,17 @@ final class HeldTable extends TableCopy {
 
     private Outcome passChanges(MirroredTable table, long streamedThrough) {
         for (long bytes = 0; bytes < BYTES_PER_STEP; passed++) {
+            while (queued.peek() instanceof QueuedTruncation(long after) && after == passed) {
+                queued.remove();
+                resources.mirrorWriter.truncate(table);
+            }
             boolean scanIsNext = !queued.isEmpty() && queued.element().after() == passed;
             if (!scanIsNext && held.size() == 0) {
                 return Outcome.DONE;
             }
-            Optional<LaterScan> first =
-                    scanIsNext ? Optional.of(queued.remove().scan()) : preparationFor(table, held.peek());
+            Optional<LaterScan> first = scanIsNext
+                    ? Optional.of(((QueuedScan) queued.remove()).scan())
+                    : preparationFor(table, held.peek());
             if (first.isPresent()) {
                 due = new Due(streamedThrough, first.get());
                 isPrepared = !scanIsNext;
@@ -143,11 +159,6 @@ final class HeldTable extends TableCopy {
     /** Nothing of it is read from the source, so nothing there needs a check. */
     @Override
     boolean isLoading() {
-        return true;
-    }
-
-    @Override
-    boolean hasProvenDescription() {
         return true;
     }
 
