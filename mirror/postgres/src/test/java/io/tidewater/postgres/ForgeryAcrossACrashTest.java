@@ -68,6 +68,23 @@ class ForgeryAcrossACrashTest {
     }
 
     @Test
+    void theDropOfAPartitionWithoutLeavesStillFreesItsRange() throws Exception {
+        rig.sql("""
+                CREATE TABLE events (year int, month int, PRIMARY KEY (year, month)) PARTITION BY LIST (year);
+                CREATE TABLE old PARTITION OF events FOR VALUES IN (2020) PARTITION BY LIST (month);
+                CREATE TABLE new PARTITION OF events FOR VALUES IN (2026); CREATE TABLE other PARTITION OF events DEFAULT""");
+        rig.set("source.audit_interval", "1h");
+        rig.startCapture();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql("DROP TABLE old", "INSERT INTO events VALUES (2020, 1), (2026, 1)", "TRUNCATE other");
+
+        crashAndResume();
+
+        rig.assertMirrored();
+    }
+
+    @Test
     void aNameThatWasTakenBeforeItIsAwaitedUntilItsRelationIsDescribed() throws Exception {
         rig.sql("CREATE SCHEMA old; CREATE TABLE old.moved (id int)");
         rig.startCapture();

@@ -5,6 +5,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
@@ -123,6 +124,9 @@ public final class MirrorCatalog {
     /** By leaf, the oids of the tables that list it. While a partition moves, its old and its new table both do. */
     private final Multimap<Long, Long> byLeaf = LinkedHashMultimap.create();
 
+    /** The same for partitions at every level. */
+    private final Multimap<Long, Long> byPartition = LinkedHashMultimap.create();
+
     private final FormerNames formerNames;
     private final Successions successions = new Successions();
     private final LeafFiles files;
@@ -232,10 +236,15 @@ public final class MirrorCatalog {
         return byLeaf.get(leaf).stream().map(byOid::get).toList();
     }
 
-    /** The table that has this oid, or a partition with it. */
+    /** The table that has this oid, or a partition with it at any level. */
     public Optional<MirroredTable> find(long oid) {
-        return Optional.ofNullable(byOid.get(oid))
-                .or(() -> claimantsOf(oid).stream().findFirst());
+        return withPart(oid).findFirst();
+    }
+
+    private Stream<MirroredTable> withPart(long oid) {
+        return Streams.concat(Stream.of(oid), byLeaf.get(oid).stream(), byPartition.get(oid).stream())
+                .distinct()
+                .flatMap(table -> Stream.ofNullable(byOid.get(table)));
     }
 
     public boolean hasPartitionedTables() {
@@ -566,8 +575,7 @@ public final class MirrorCatalog {
 
     /** The rows of a table or partition changed without row events. */
     public void rowsChanged(long oid, String reason) {
-        Stream.concat(Stream.ofNullable(byOid.get(oid)), claimantsOf(oid).stream())
-                .distinct()
+        withPart(oid)
                 .toList()
                 .forEach(table -> copyAgain(table, table.source().isMaterializedView() ? MAY_BE_REFRESHED : reason));
     }
@@ -683,6 +691,9 @@ public final class MirrorCatalog {
         revision++;
         byId.put(table.id(), table);
         byOid.put(table.source().oid(), table);
+        table.source()
+                .partitions()
+                .forEach(it -> byPartition.put(it.oid(), table.source().oid()));
         table.source().leaves().forEach(leaf -> byLeaf.put(leaf, table.source().oid()));
     }
 
@@ -692,6 +703,9 @@ public final class MirrorCatalog {
         table.source()
                 .leaves()
                 .forEach(leaf -> byLeaf.remove(leaf, table.source().oid()));
+        table.source()
+                .partitions()
+                .forEach(it -> byPartition.remove(it.oid(), table.source().oid()));
         byId.remove(table.id());
     }
 }
