@@ -15,6 +15,9 @@ final class RandomWork {
     private static final int PARTITIONS = 3;
     private static final int LARGE_VALUE = 2400;
 
+    /** In the sender's memory. */
+    private static final int ROW_OVERHEAD = 150;
+
     private record Table(String name, boolean keyed, boolean partitioned, boolean hasLargeValues) {
         String create(String as) {
             return "CREATE TABLE %s (part int, id int, n int, body text%s)"
@@ -61,7 +64,7 @@ final class RandomWork {
     /** Enough rows to be streamed. Partition 0 is left to others, which can then truncate it meanwhile. */
     String bulk() {
         Table table = random.nextInt(5) == 0 ? notes : pick();
-        int rows = (blockRows + random.nextInt(blockRows)) * (rowBytes + 150) / (bytesOf(table) + 150);
+        int rows = rowsToStream(table);
         return switch (random.nextInt(8)) {
             case 0 -> change(table, rows);
             case 1, 2 ->
@@ -70,6 +73,18 @@ final class RandomWork {
             case 3 -> insert(table, 1, rows) + " ON CONFLICT DO NOTHING";
             default -> insert(table, 1 + random.nextInt(PARTITIONS - 1), rows);
         };
+    }
+
+    /** The same in every table, and such that none needs rows of the mirror. */
+    String load() {
+        return tables.stream()
+                .map(table -> (table.keyed() ? update(table, "body = " + body(table), 2, 10) + "; " : "")
+                        + insert(table, 1, rowsToStream(table)))
+                .collect(Collectors.joining("; "));
+    }
+
+    private int rowsToStream(Table table) {
+        return (blockRows + random.nextInt(blockRows)) * (rowBytes + ROW_OVERHEAD) / (bytesOf(table) + ROW_OVERHEAD);
     }
 
     String few() {

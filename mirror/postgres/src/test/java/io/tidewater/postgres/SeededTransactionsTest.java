@@ -57,7 +57,7 @@ class SeededTransactionsTest extends OnEachVersion {
         rig.set("source.max_table_wait", "1ms");
         rig.set("source.copy_rate", seed % 3 == 0 ? "5000" : "1000000");
         rig.set("source.catch_up_backlog", seed % 4 == 0 ? "256kB" : "128MB");
-        run(seed, 6, 500, 30);
+        run(seed, 4, 500, 30);
     }
 
     @ParameterizedTest
@@ -103,6 +103,12 @@ class SeededTransactionsTest extends OnEachVersion {
                 var third = new Session('C');
                 var small = new Session('s')) {
             List<Session> large = List.of(first, second, third).subList(0, 1 + random.nextInt(3));
+            if (random.nextBoolean()) { // Later, most tables are indexed or tracked already.
+                first.attempt(work.load());
+                small.commit(work.lookUps());
+                rig.settled();
+                first.attempt(work.load());
+            }
             for (int step = 0; step < STEPS_PER_ROUND; step++) {
                 step(large.get(random.nextInt(large.size())), small);
             }
