@@ -231,7 +231,7 @@ public final class PostgresMirror {
             if (Installation.exists(link)) {
                 InstalledSettings.requireMatches(link, config, earlier);
             }
-            ChoiceHistory.inDatabase(link).refuseOldFile(config);
+            ChoiceHistory.inDatabase(link).refuseOldFile(inFile, config);
             return true;
         });
     }

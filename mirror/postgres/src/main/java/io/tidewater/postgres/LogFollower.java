@@ -35,6 +35,7 @@ import io.tidewater.postgres.rows.StoredRows;
 import io.tidewater.postgres.rows.StreamWaits;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.postgres.schema.InPlaceDdl;
+import io.tidewater.postgres.schema.LateExclusions;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.Notice;
@@ -160,7 +161,8 @@ final class LogFollower implements AutoCloseable {
         this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
         this.readers = readers;
         var stored = new StoredRows(environment, mirrorWriter, waits, this::atLastCommit);
-        this.ddl = new InPlaceDdl(catalog, stored, housekeeper::announceView);
+        this.ddl =
+                new InPlaceDdl(catalog, stored, new LateExclusions(catalog, receipts::link), housekeeper::announceView);
         boolean binary = !hints.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
         this.auditor = new SourceAuditor(

@@ -15,6 +15,7 @@ import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.PartingRecord;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
@@ -138,6 +139,26 @@ class AllowListTest extends OnEachVersion {
                 "INSERT INTO parted VALUES (1, 'hidden')");
 
         assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|a@x|2"), "parted", ID));
+    }
+
+    @Test
+    void whatWasAddedAndThenExcludedWhileCaptureWasDownNeverReachesTheMirror() throws IOException {
+        rig.sql("CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql(
+                "ALTER TABLE users ADD password text; UPDATE users SET password = 'hidden'",
+                "UPDATE users SET id = id");
+        long filled = rig.endOfLog();
+
+        restartWith("source.exclude_columns", "users.password");
+
+        assertThat(rig.contents()).isEqualTo(Map.of("users", ID));
+        Snapshot then = rig.at(filled);
+        assertThat(MirrorRig.isReadable(then, MirrorRig.table(then, "users"))).isFalse();
+        Snapshot stored = rig.reader().withPartialCopiesAt(then.position());
+        assertThat(MirrorRig.rows(stored, MirrorRig.table(stored, "users"))).isEmpty();
     }
 
     @Test

@@ -75,20 +75,49 @@ public record ChoiceHistory(
 
     /** @throws UserError if these settings let something in as an earlier choice did, and may be as old as that */
     public void refuseOldFile(ClusterConfig config) {
-        long highest = all.stream()
+        refuse(unconfirmedOpenings(config));
+    }
+
+    /** The same after {@link #revised}, which confirms what the operator has changed and not the rest of the file. */
+    public void refuseOldFile(ClusterConfig inFile, ClusterConfig changed) {
+        refuseOldFile(changed);
+        ClusterConfig unrevised = changed.withSettings(Map.of(
+                Settings.SOURCE_REVISION.name(),
+                inFile.get(Settings.SOURCE_REVISION).toString()));
+        if (!Exclusions.choice(unrevised).equals(Exclusions.choice(inFile))
+                && changed.get(Settings.SOURCE_REVISION) == inFile.get(Settings.SOURCE_REVISION) + 1) {
+            refuse(Sets.intersection(unconfirmedOpenings(inFile), unconfirmedOpenings(unrevised)));
+        }
+    }
+
+    private void refuse(Set<String> openings) {
+        if (!openings.isEmpty()) {
+            throw new UserError(
+                    "The cluster's file may be an old one, and would let in what has since been left out: %s. Use the present file. If the change is meant, set %s to %d."
+                            .formatted(
+                                    String.join(", and ", openings),
+                                    Settings.SOURCE_REVISION.name(),
+                                    highestRevision() + 1));
+        }
+    }
+
+    private long highestRevision() {
+        return all.stream()
                 .mapToLong(choice -> Settings.SOURCE_REVISION.parse(text(choice, Settings.SOURCE_REVISION)))
                 .max()
                 .orElse(0);
+    }
+
+    private Set<String> unconfirmedOpenings(ClusterConfig config) {
+        if (config.get(Settings.SOURCE_REVISION) > highestRevision()) {
+            return Set.of();
+        }
         Set<String> undone = openings(Exclusions.choice(config));
         if (Exclusions.choice(config).get(Settings.SOURCE_REVISION.name()).isPresent() || !all.contains(UNKNOWN)) {
             undone.retainAll(
                     all.stream().flatMap(choice -> openings(choice).stream()).collect(Collectors.toSet()));
         }
-        if (!undone.isEmpty() && config.get(Settings.SOURCE_REVISION) <= highest) {
-            throw new UserError(
-                    "The cluster's file may be an old one, and would let in what has since been left out: %s. Use the present file. If the change is meant, set %s to %d."
-                            .formatted(String.join(", and ", undone), Settings.SOURCE_REVISION.name(), highest + 1));
-        }
+        return undone;
     }
 
     /** Each way in which a choice may let in more than the present one. */

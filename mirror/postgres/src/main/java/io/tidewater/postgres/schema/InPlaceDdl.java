@@ -32,6 +32,7 @@ public final class InPlaceDdl {
     private final StoredRows stored;
     private final Respellings respellings = new Respellings();
     private final Overlaps overlaps;
+    private final LateExclusions lateExclusions;
 
     /** By id, the tables that this transaction has altered, as it found them. */
     private final Map<Integer, MirroredTable> asFound = new HashMap<>();
@@ -54,7 +55,9 @@ public final class InPlaceDdl {
     private final Map<Long, Set<String>> recomputed = new HashMap<>();
 
     /** @param announceView asks for a fresh description of the view with an oid */
-    public InPlaceDdl(MirrorCatalog catalog, StoredRows stored, LongConsumer announceView) {
+    public InPlaceDdl(
+            MirrorCatalog catalog, StoredRows stored, LateExclusions lateExclusions, LongConsumer announceView) {
+        this.lateExclusions = lateExclusions;
         this.catalog = catalog;
         this.stored = stored;
         this.overlaps = new Overlaps(catalog, respellings, announceView);
@@ -154,6 +157,7 @@ public final class InPlaceDdl {
         } else {
             apply(notice);
         }
+        known(notice).ifPresent(table -> lateExclusions.check(Optional.ofNullable(before), table));
     }
 
     private static boolean mayRegainKey(SourceTable before, SourceTable now) {

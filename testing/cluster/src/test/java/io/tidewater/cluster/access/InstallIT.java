@@ -14,6 +14,7 @@ import io.tidewater.postgres.install.PartingRecord;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -54,6 +55,27 @@ class InstallIT {
             update(source, "CREATE TABLE backup AS TABLE users");
 
             assertThat(PostgresMirror.state(cluster.local().config())).anyMatch(line -> line.contains("public.backup"));
+        }
+    }
+
+    @Test
+    void anotherChangeDoesNotConfirmWhatAnOldFileLacks() throws SQLException, IOException {
+        try (var postgres = TestPostgres.start(15);
+                Connection source = postgres.connect("postgres");
+                var cluster = new TestCluster(folder)) {
+            update(source, "CREATE TABLE users (id int PRIMARY KEY, ssn text)");
+            cluster.run("up --no-start", "--source", postgres.url("postgres")).succeeded();
+            Path file = cluster.local().configFile();
+            String old = Files.readString(file);
+            Files.writeString(file, old + "source.exclude_columns = users.ssn\n");
+            cluster.run("postgres install").succeeded();
+            Files.writeString(file, old);
+
+            assertThat(cluster.run("up --no-start --set source.allow_tables=later")
+                            .err())
+                    .contains("lacks 'users.ssn'");
+
+            cluster.run("up --no-start --set source.revision=2").succeeded();
         }
     }
 
