@@ -113,13 +113,10 @@ class DescriptionGateTest {
     }
 
     @Test
-    void theBuiltInSourceAndAnOperatorsChoiceNeedNoDescription() throws SQLException {
-        for (Map<String, String> settings :
-                List.of(Map.<String, String>of(), Map.of("source.url", URL, "query.before_description", "serve"))) {
-            try (var server = start(settings);
-                    Connection live = server.connect()) {
-                assertThat(rows(live, "SELECT 'a' < 'B' FROM numbers")).containsExactly("f");
-            }
+    void theBuiltInSourceNeedsNoDescription() throws SQLException {
+        try (var server = start(Map.of());
+                Connection live = server.connect()) {
+            assertThat(rows(live, "SELECT 'a' < 'B' FROM numbers")).containsExactly("f");
         }
     }
 

@@ -23,8 +23,7 @@ public final class Description {
 
     /** Tells by a database's attributes whether its readers must wait. The built-in source has nothing to describe. */
     public static Predicate<Attributes> isAwaited(ClusterConfig config) {
-        boolean awaits = !config.get(Settings.SOURCE_URL).isEmpty()
-                && config.get(Settings.QUERY_BEFORE_DESCRIPTION).equals("wait");
+        boolean awaits = !config.get(Settings.SOURCE_URL).isEmpty();
         return database -> awaits && !isWhole(database);
     }
 
