@@ -1,8 +1,11 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Environment;
+import io.tidewater.pgsql.codec.ZoneDatabase;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.AccessBulletins;
 import io.tidewater.table.access.Grants;
@@ -18,12 +21,15 @@ import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What capture records of the source's roles, privileges and policies, and when. */
 @Slow
@@ -164,6 +170,26 @@ class AccessRecordTest extends OnEachVersion {
         assertThat(record().role("off_left").orElseThrow().role().isLockedOut()).isTrue();
         assertThat(record().role("off_group").orElseThrow().role().isLockedOut())
                 .isFalse();
+    }
+
+    @Test
+    void aRolesSettingWithoutAFormInUtf8DoesNotGiveWayToTheDatabases(@TempDir Path folder) throws Exception {
+        try (var legacy = new MirrorRig(postgres, folder, "ENCODING SQL_ASCII TEMPLATE template0")) {
+            legacy.sql(
+                    """
+                    CREATE ROLE branch; ALTER DATABASE # SET app.region = 'all'; ALTER DATABASE # SET app.unit = 'all';
+                    ALTER ROLE branch IN DATABASE # SET app.region = E's\\xfcd'""".replace("#", legacy.query("SELECT current_database()").getFirst()));
+            legacy.start();
+
+            SourceAccess record = SourceAccess.of(legacy.published().database());
+            var session = new SessionSettings(List.of(), Map.of());
+            session.inherit(
+                    Map.of(),
+                    record.settingsOf(record.role("branch").orElseThrow().role()),
+                    ZoneDatabase.BUILT_IN);
+            assertThat(session.known("app.unit")).isEqualTo("all");
+            assertThatThrownBy(() -> session.known("app.region", true)).hasMessageContaining("unknown here");
+        }
     }
 
     @Test

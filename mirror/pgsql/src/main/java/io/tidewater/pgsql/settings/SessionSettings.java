@@ -45,6 +45,9 @@ public final class SessionSettings {
 
     public static final String NO_ROLE = "none";
 
+    /** In place of an inherited value that has no form in UTF-8. No value of PostgreSQL's can equal it. */
+    public static final String UNREADABLE = "\0";
+
     private static final Pattern CUSTOM_NAME = Pattern.compile(
             "[\\p{Alpha}_\\P{ASCII}][\\w$\\P{ASCII}]*+(?:\\.[\\p{Alpha}_\\P{ASCII}][\\w$\\P{ASCII}]*+)++");
     private static final int MAX_SETTINGS = 1000;
@@ -239,7 +242,12 @@ public final class SessionSettings {
 
     private void lay(String key, String value, DateStyle earlier, Map<String, String> values) {
         unknownDefaults.remove(key);
-        if (isKeptApart(key)) {
+        if (value.equals(UNREADABLE)) {
+            if (isKeptApart(key)) {
+                values.put(key, Convention.UNKNOWN);
+            }
+            unknownDefaults.add(key);
+        } else if (isKeptApart(key)) {
             values.put(key, value);
         } else if (definitions.containsKey(key)) {
             try {

@@ -3,6 +3,7 @@ package io.tidewater.postgres.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Json;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.table.access.Grantees;
@@ -77,11 +78,13 @@ record AccessCatalog(
             UNION ALL SELECT (oid, proacl)::text FROM %s
             UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS, REVOKED_BUILT_INS));
 
-    /** Those for this database come last, and so beat those for all. */
+    /** Those for this database come last, and so beat those for all. See {@link SessionSettings#UNREADABLE}. */
     private static final String SETTINGS_OF = """
-            (SELECT coalesce(jsonb_object_agg(lower(option_name COLLATE "C"), option_value ORDER BY setdatabase), '{}')
+            (SELECT coalesce(json_object_agg(lower(option_name COLLATE "C"),
+                CASE WHEN @mirror@.is_convertible(option_value) THEN to_json(option_value) ELSE ('"' || chr(92) || 'u0000"')::json END
+                ORDER BY setdatabase, option_name), '{}')
               FROM pg_db_role_setting, pg_options_to_table(setconfig)
-              WHERE setrole = %s AND setdatabase IN (0, d.oid) AND @mirror@.is_convertible(option_name || option_value))""";
+              WHERE setrole = %s AND setdatabase IN (0, d.oid) AND @mirror@.is_convertible(option_name))""";
 
     /** A role whose name cannot be shown still passes on its memberships. */
     private static final String ROLES = """

@@ -38,6 +38,9 @@ record SourceSettings(SessionSettings session, Rights rights, SearchPath path, S
                         && session.find(key).isEmpty()
                 ? rights.access().settingsOfDatabase().get(key)
                 : null;
+        if (SessionSettings.UNREADABLE.equals(ofDatabase)) {
+            throw PgException.unsupported("reading the source's %s, which has no form in UTF-8,".formatted(key));
+        }
         String value = ofDatabase != null ? ofDatabase : session.known(name, missingOk);
         if (value == null
                 || key.contains(".")
