@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -741,6 +742,20 @@ class SourceRolesIT {
 
             change("REVOKE SELECT (id, name) ON staff FROM t1");
             assertThat(outcome(mirror, "SELECT pay FROM staff")).isEqualTo(DENIED);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "pg_attribute lists the columns that the role may not read, as in PostgreSQL", failsWith = "pay")
+    void theCatalogNamesNoColumnThatTheRoleMayNotRead() throws SQLException {
+        change(
+                "CREATE ROLE browser LOGIN; CREATE TABLE wages (id int, pay int); GRANT SELECT (id) ON wages TO browser");
+        try (Connection mirror = new MirrorUser(cluster, "browser", "--as-source").connect("live")) {
+            assertThat(
+                            outcome(
+                                    mirror,
+                                    "SELECT attname FROM pg_attribute WHERE attrelid = 'wages'::regclass AND attnum > 0 AND NOT attisdropped"))
+                    .isEqualTo("[id]");
         }
     }
 

@@ -1,0 +1,15 @@
+# A user read on after its role was dropped
+
+**Found by** an independent tester (a model), on row security.
+
+**How it showed.** An `--as-source` user without a role logged in, and read through `SECURITY DEFINER` functions. A role that was disabled before capture first saw it counted as a group.
+
+**Cause.** No role stood for `PUBLIC`. And only a look that had seen `LOGIN` told a disabled role from a group.
+
+**Fix.** Such a user gets `28000`, and `Rights` denies it everything, so Iceberg does too. A password counts as a former login.
+
+**Test.** `SourceRolesIT.aUserWhoseRoleIsDroppedReadsNothing`, `AccessRecordTest.aRoleThatWasDisabledBeforeTheFirstLookIsNoGroup`.
+
+**Not chosen.** Locking out every role without `LOGIN`: the manual allows users that are named after groups.
+
+**Cost.** A login without a role waits 5 s for it. A disabled role without a password that capture can see has a group's very catalog entry, and still counts as one.
