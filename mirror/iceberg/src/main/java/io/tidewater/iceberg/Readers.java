@@ -101,6 +101,11 @@ final class Readers {
                             .formatted(name, restriction));
             };
         });
+        source.tablesAfter(state.applied().position())
+                .flatMap(present -> present.leftOut(table, state.database(), _ -> true))
+                .ifPresent(what -> {
+                    throw forbidden("%s at this position: %s is no longer mirrored.".formatted(name, what));
+                });
         if (!opensFiles(rights, table, relation.feed())) {
             throw forbidden(
                     name + " as files, which still hold deleted rows. Query it instead, or grant it with --feeds too.");

@@ -126,7 +126,7 @@ final class TestCatalog implements AutoCloseable {
                 () -> state,
                 new NewestAccess(
                         () -> Optional.of(new NewestAccess.Live(
-                                new NewestAccess.At(state.applied().position(), state.database()), true)),
+                                new NewestAccess.At(state.applied().position(), state.database()), List.of(), true)),
                         Optional::empty,
                         () -> false),
                 visits,

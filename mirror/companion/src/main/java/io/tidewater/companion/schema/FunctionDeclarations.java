@@ -158,6 +158,7 @@ final class FunctionDeclarations {
     private void requirePrivileges(SourceFunction function) {
         excerpt.source.catalog().requireSchemaOf(function.oid(), function.namespace(), Actor.SESSION);
         excerpt.source.catalog().requireExecute(function.oid(), function.name(), Actor.SESSION);
+        excerpt.source.requireCoexistence().accept(function);
     }
 
     private Optional<String> obstacle(SourceFunction function) {

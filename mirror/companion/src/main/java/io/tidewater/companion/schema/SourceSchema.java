@@ -4,6 +4,7 @@ import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
  *
  * @param catalog one that checks grants
  * @param describe throws as the mirror would if the user prepared this query
+ * @param requireCoexistence throws if the user's rights never went with this definition of a function
  * @param showsType whether the user's catalog lists one of the source's own types
  */
 public record SourceSchema(
@@ -19,6 +21,7 @@ public record SourceSchema(
         Attributes database,
         Blueprint blueprint,
         Consumer<String> describe,
+        Consumer<SourceFunction> requireCoexistence,
         Predicate<UserType> showsType) {
     FunctionCatalog functions() {
         return catalog.sourceFunctions().orElseThrow();

@@ -4,16 +4,21 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
+import io.tidewater.dialect.Actor;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.query.system.Denials;
 import io.tidewater.query.system.Redefinitions;
 import io.tidewater.query.system.Redefinitions.Change;
+import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.system.SearchPath;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -50,19 +55,42 @@ final class Coexistence {
     /** @param isSameUnder whether other rights give the same result */
     @SuppressWarnings("ReferenceEquality") // Equal rights are nearly always one object.
     void require(QueryPlan plan, Rights rights, Snapshot read, Predicate<Rights> isSameUnder) {
-        if (!rights.grants().owner() && rights.access().exists() && PASSED.getIfPresent(plan) != rights) {
-            check(plan, rights, read, isSameUnder);
+        if (concerns(rights) && PASSED.getIfPresent(plan) != rights) {
+            check(changes -> changes.in(plan.translation()), plan.namespace(), rights, read, isSameUnder);
             PASSED.put(plan, rights);
         }
     }
 
-    private void check(QueryPlan plan, Rights rights, Snapshot read, Predicate<Rights> isSameUnder) {
+    /** For a function that the companion runs, and whose reads are checked as any query is. */
+    void require(SourceFunction function, RelationNamespace namespace, Rights rights, Snapshot read) {
+        if (concerns(rights) && function.body().isPresent()) {
+            check(changes -> changes.of(function), namespace, rights, read, former -> {
+                namespace
+                        .catalog("", SearchPath.EMPTY, former, true)
+                        .requireExecute(function.oid(), function.name(), Actor.SESSION);
+                return namespace
+                        .catalog("", SearchPath.EMPTY, former, true)
+                        .mayUseSchemaOf(function.oid(), Actor.SESSION);
+            });
+        }
+    }
+
+    private static boolean concerns(Rights rights) {
+        return !rights.grants().owner() && rights.access().exists();
+    }
+
+    private void check(
+            Function<Redefinitions, List<Change>> search,
+            RelationNamespace namespace,
+            Rights rights,
+            Snapshot read,
+            Predicate<Rights> isSameUnder) {
         Snapshot newest = shared.mirror().latest(Database.LIVE).orElse(read);
         var live = new Redefinitions.At(
                 newest.position().value(), shared.translations().namespace(newest, views.seen()));
-        var then = new Redefinitions.At(read.position().value(), plan.namespace());
+        var then = new Redefinitions.At(read.position().value(), namespace);
         List<Change> changes =
-                Redefinitions.in(plan.translation(), rights, then, live.position() > then.position() ? live : then);
+                search.apply(new Redefinitions(rights, then, live.position() > then.position() ? live : then));
         if (changes.isEmpty()) {
             return;
         }
@@ -73,7 +101,7 @@ final class Coexistence {
                     record,
                     rights.role().flatMap(role -> record.role(role.role().name())));
             if (gaveTheSame(former, isSameUnder)
-                    && Redefinitions.in(plan.translation(), former, then, then).isEmpty()) {
+                    && search.apply(new Redefinitions(former, then, then)).isEmpty()) {
                 return;
             }
         }

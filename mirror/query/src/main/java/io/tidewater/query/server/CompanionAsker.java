@@ -62,6 +62,7 @@ final class CompanionAsker implements Asker {
                 database,
                 BLUEPRINTS.get(database),
                 standpoint.describe(),
+                standpoint.requireCoexistence(),
                 type -> meaning.rights().grants().owner()
                         || standpoint
                                 .namespace()

@@ -2,9 +2,9 @@ package io.tidewater.query.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Maps;
 import io.tidewater.base.Position;
 import io.tidewater.dialect.AccessBasis;
+import io.tidewater.dialect.ScanPlan;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Codecs;
@@ -14,19 +14,14 @@ import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.query.system.Redefinitions;
 import io.tidewater.query.system.RelationNamespace;
-import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.PresentTables;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.ChoiceMarks;
-import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -66,16 +61,11 @@ final class PastRules {
             throw refusal("a row security policy reads other tables");
         }
         basis.loans().forEach(loan -> checkLoan(loan, query.plan().namespace(), rights));
-        if (ChoiceMarks.differ(past.database(), present.database())) {
-            // Columns are known by their numbers, which another history of the source may have given to others.
-            if (!query.requests().isEmpty()
-                    && !SourceAccess.identityIn(past.database()).equals(SourceAccess.identityIn(present.database()))) {
-                throw refusal("the source has been restored or reloaded since, and its exclusions chosen anew");
-            }
-            Map<Integer, TableSchema> then = Maps.uniqueIndex(past.tables(), TableSchema::id);
-            query.requests()
-                    .forEach(request -> requireStillMirrored(
-                            request, Objects.requireNonNull(then.get(request.tableId())), present));
+        // Columns are known by their numbers, which another history of the source may have given to others.
+        if (ChoiceMarks.differ(past.database(), present.database())
+                && !query.requests().isEmpty()
+                && !SourceAccess.identityIn(past.database()).equals(SourceAccess.identityIn(present.database()))) {
+            throw refusal("the source has been restored or reloaded since, and its exclusions chosen anew");
         }
     }
 
@@ -95,16 +85,19 @@ final class PastRules {
                 .withHint("Use a REPEATABLE READ transaction to run several queries at one position.");
     }
 
-    /** Nothing tells what was dropped at the source from what was excluded, so after a change of choice both are closed. */
-    private static void requireStillMirrored(ScanRequest request, TableSchema table, Snapshot present) {
-        TableSchema now = present.tables().stream()
-                .filter(other -> Grants.firstId(other) == Grants.firstId(table))
-                .findFirst()
-                .orElseThrow(() -> leftOut("table \"%s\"".formatted(table.name())));
-        for (Column column : table.sourceColumns()) {
-            if (request.uses(column.id())
-                    && now.columns().stream().noneMatch(kept -> Column.place(kept.id()) == Column.place(column.id()))) {
-                throw leftOut("column \"%s\" of table \"%s\"".formatted(column.name(), table.name()));
+    /** This holds for every read behind {@code live}. */
+    static void requireStillMirrored(BoundQuery query, PresentTables present) {
+        QueryPlan plan = query.plan();
+        for (ScanPlan scan : plan.translation().scans()) {
+            int index = plan.requestIndex(scan.index());
+            if (index >= 0) {
+                present.leftOut(
+                                plan.tableOfRequest(index),
+                                query.scope().snapshot().database(),
+                                column -> query.requests().get(index).uses(column))
+                        .ifPresent(what -> {
+                            throw leftOut(what);
+                        });
             }
         }
     }
@@ -112,7 +105,7 @@ final class PastRules {
     private static PgException leftOut(String what) {
         return new PgException(
                 SqlState.INSUFFICIENT_PRIVILEGE,
-                "permission denied for %s: the mirror's exclusions have changed since this position, and it is no longer mirrored"
+                "permission denied for %s: it may have been excluded since this position, and is no longer mirrored"
                         .formatted(what));
     }
 }

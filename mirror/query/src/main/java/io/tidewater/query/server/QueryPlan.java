@@ -27,6 +27,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.filter.SemiJoin;
+import io.tidewater.table.schema.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -214,6 +215,10 @@ final class QueryPlan {
     /** Where a scan stands among {@link #requests}, or -1 if it reads a system table. */
     int requestIndex(int scan) {
         return mirroredScans.indexOf(scan);
+    }
+
+    TableSchema tableOfRequest(int index) {
+        return mirrored.get(index).schema();
     }
 
     /** Its one scan of the same reference to a table as a scan of a related plan. */

@@ -41,6 +41,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceServer;
 import java.time.Duration;
 import java.time.Instant;
@@ -81,6 +82,7 @@ final class QueryRunner implements AutoCloseable {
             Instant transactionStart,
             Instant statementStart,
             Consumer<String> describe,
+            Consumer<SourceFunction> requireCoexistence,
             Runnable check) {}
 
     private final Shared shared;
@@ -299,7 +301,15 @@ final class QueryRunner implements AutoCloseable {
             Consumer<String> describe = query ->
                     authorize(read(namespace, query, List.of()).translated().plan());
             return work.apply(new Standpoint(
-                    snapshot, namespace, conventions.meaning(), transactionStart, messageArrival, describe, check));
+                    snapshot,
+                    namespace,
+                    conventions.meaning(),
+                    transactionStart,
+                    messageArrival,
+                    describe,
+                    function -> coexistence.require(
+                            function, namespace, conventions.meaning().rights(), snapshot),
+                    check));
         });
         try {
             if (isRead && rights.dependOnSource()) {
@@ -374,6 +384,9 @@ final class QueryRunner implements AutoCloseable {
                         authorize(plan),
                         snapshot,
                         shared.mirror().latest(Database.LIVE).orElseThrow());
+            }
+            if (snapshot != null) {
+                requireStillMirrored(bound, snapshot);
             }
             Optional<RowSignal> signal = plan.translation().signal();
             if (runs && signal.isPresent()) {
@@ -539,6 +552,13 @@ final class QueryRunner implements AutoCloseable {
             }
         }
         return held;
+    }
+
+    private void requireStillMirrored(BoundQuery run, Snapshot read) {
+        shared.users()
+                .access()
+                .tablesAfter(read.position())
+                .ifPresent(present -> PastRules.requireStillMirrored(run, present));
     }
 
     /** What must still hold whenever the client takes rows. */

@@ -102,7 +102,9 @@ public final class Users {
         access = new NewestAccess(
                 () -> mirror.latest(Database.LIVE)
                         .map(live -> new NewestAccess.Live(
-                                new NewestAccess.At(live.position(), live.database()), mirror.followsMetalog())),
+                                new NewestAccess.At(live.position(), live.database()),
+                                live.tables(),
+                                mirror.followsMetalog())),
                 store.bulletins()::current,
                 silence::hasLasted);
     }

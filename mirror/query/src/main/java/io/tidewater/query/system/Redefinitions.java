@@ -62,31 +62,36 @@ public final class Redefinitions {
     private final SourceAccess record;
     private final At then;
     private final At live;
-    private final Translation plan;
+    private final List<ScanPlan> scans = new ArrayList<>();
     private final List<Change> found = new ArrayList<>();
 
-    private Redefinitions(Translation plan, Rights rights, At then, At live) {
+    /** For one search. */
+    public Redefinitions(Rights rights, At then, At live) {
         this.rights = rights;
         this.then = then;
         this.live = live;
-        this.plan = plan;
         record = rights.access();
     }
 
-    public static List<Change> in(Translation plan, Rights rights, At then, At live) {
-        var search = new Redefinitions(plan, rights, then, live);
-        plan.guarded().forEach(relation -> search.checkRead(new Read(relation, Actor.SESSION, List.of()), false));
-        plan.accessBasis().calls().forEach(function -> search.checkCall(function, false));
+    public List<Change> of(SourceFunction function) {
+        checkCall(function, false);
+        return found;
+    }
+
+    public List<Change> in(Translation plan) {
+        scans.addAll(plan.scans());
+        plan.guarded().forEach(relation -> checkRead(new Read(relation, Actor.SESSION, List.of()), false));
+        plan.accessBasis().calls().forEach(function -> checkCall(function, false));
         for (AccessBasis.Loan loan : plan.accessBasis().loans()) {
             boolean decidesRows = !loan.secured().isEmpty()
                     || loan.calls().stream()
                             .anyMatch(function -> function.sql().orElseThrow().definer())
                     || lendsRows(loan, then.namespace, rights);
-            loan.reads().forEach(read -> search.checkRead(read, decidesRows));
-            loan.calls().forEach(function -> search.checkCall(function, decidesRows));
-            loan.secured().forEach(search::checkPolicies);
+            loan.reads().forEach(read -> checkRead(read, decidesRows));
+            loan.calls().forEach(function -> checkCall(function, decidesRows));
+            loan.secured().forEach(this::checkPolicies);
         }
-        return search.found;
+        return found;
     }
 
     /** Whether it reads a table beyond what the user may read itself. */
@@ -187,7 +192,7 @@ public final class Redefinitions {
     }
 
     private boolean isScanned(Relation table, Column column) {
-        return plan.scans().stream()
+        return scans.stream()
                 .filter(scan -> scan.table().equals(table))
                 .flatMap(scan -> Stream.concat(
                         scan.outputs().stream().map(ScanPlan.Output::column),

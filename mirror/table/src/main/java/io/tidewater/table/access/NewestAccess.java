@@ -6,6 +6,8 @@ import com.google.common.cache.LoadingCache;
 import io.tidewater.base.Position;
 import io.tidewater.table.access.AccessBulletins.Bulletin;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.TableSchema;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -20,7 +22,7 @@ public final class NewestAccess {
     public record At(Position position, Attributes database) {}
 
     /** @param isFollowed false while the node takes no new entries of the metalog, and so may miss a newer record */
-    public record Live(At at, boolean isFollowed) {}
+    public record Live(At at, List<TableSchema> tables, boolean isFollowed) {}
 
     private final Supplier<Optional<Live>> live;
     private final Supplier<Optional<Bulletin>> bulletin;
@@ -32,6 +34,9 @@ public final class NewestAccess {
 
     private record Amended(Attributes database, @Nullable Bulletin bulletin, SourceAccess access) {}
 
+    private record Indexed(List<TableSchema> tables, Attributes database, PresentTables present) {}
+
+    private volatile @Nullable Indexed indexed;
     private volatile @Nullable Amended amended;
     private SourceAccess last = SourceAccess.NONE;
 
@@ -56,6 +61,21 @@ public final class NewestAccess {
         return known.filter(it -> it.isFollowed() || !access.exists())
                 .map(_ -> access.exists() && hasLapsed.getAsBoolean() ? access.lapsed() : access)
                 .map(record -> record.about(read.database()));
+    }
+
+    /** Empty unless {@code live} is past this position. */
+    public Optional<PresentTables> tablesAfter(Position read) {
+        return live.get().filter(known -> known.at.position.isAfter(read)).map(this::index);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
+    private PresentTables index(Live now) {
+        Indexed known = indexed;
+        if (known == null || known.tables != now.tables || known.database != now.at.database) {
+            known = new Indexed(now.tables, now.at.database, new PresentTables(now.tables, now.at.database));
+            indexed = known;
+        }
+        return known.present;
     }
 
     /** For what reads no table. */

@@ -58,7 +58,7 @@ class RightsTest {
 
         for (List<At> liveAndRead : List.of(List.of(secured, open), List.of(open, secured))) {
             var newest = new NewestAccess(
-                    () -> Optional.of(new Live(liveAndRead.getFirst(), true)), Optional::empty, () -> false);
+                    () -> Optional.of(new Live(liveAndRead.getFirst(), List.of(), true)), Optional::empty, () -> false);
             assertThat(denial(ALL, newest.forRead(liveAndRead.getLast()).orElseThrow(), ORDINARY))
                     .contains(new Denial.NoRole(Optional.of("row security")));
         }
@@ -70,7 +70,7 @@ class RightsTest {
 
         assertThat(new NewestAccess(Optional::empty, Optional::empty, () -> false).forRead(read))
                 .isEmpty();
-        assertThat(new NewestAccess(() -> Optional.of(new Live(read, false)), Optional::empty, () -> false)
+        assertThat(new NewestAccess(() -> Optional.of(new Live(read, List.of(), false)), Optional::empty, () -> false)
                         .forRead(read))
                 .isEmpty();
     }

@@ -41,8 +41,8 @@ class AsOfIT {
                 CREATE ROLE ann LOGIN;
                 CREATE TABLE stock (id int PRIMARY KEY, n int, old text); INSERT INTO stock VALUES (1, 0, 'was');
                 CREATE TABLE notes (id int PRIMARY KEY, secret text); INSERT INTO notes VALUES (1, 'a'), (2, 'b');
-                CREATE TABLE doors (id int PRIMARY KEY, pin text); INSERT INTO doors VALUES (1, '1234');
-                CREATE TABLE keys (id int PRIMARY KEY);
+                CREATE TABLE doors (id int PRIMARY KEY, pin text, code text); INSERT INTO doors VALUES (1, '1234');
+                CREATE TABLE keys (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY);
                 CREATE ROLE bob LOGIN;
                 CREATE TABLE files (id int PRIMARY KEY); INSERT INTO files VALUES (1), (2);
                 CREATE TABLE members (id int PRIMARY KEY);
@@ -211,18 +211,44 @@ class AsOfIT {
     void whatHasSinceBeenExcludedStaysClosed() throws SQLException {
         String before = positionAfter("INSERT INTO keys VALUES (1)");
         cluster.awaitPostgres();
-        cluster.run("up", "--set", "source.exclude_columns=doors.pin", "--set", "source.exclude_tables=keys")
+        try (Connection applied = cluster.mirror("applied")) {
+            assertThat(rows(applied, "SELECT pin FROM doors")).containsExactly("1234");
+        }
+        cluster.run("pause apply").succeeded();
+        cluster.run("up", "--set", "source.exclude_columns=doors.pin*", "--set", "source.exclude_tables=keys*")
                 .succeeded();
+        try (Connection applied = cluster.mirror("applied")) {
+            assertThat(rows(applied, "SELECT id FROM doors")).containsExactly("1");
+            assertLeftOut(applied, "TABLE keys", "SELECT pin FROM doors");
+            var reader = new MirrorUser(cluster, "files", "--all");
+            cluster.run("user grant files --all --feeds").succeeded();
+            assertThat(List.of("counter", "doors", "keys"))
+                    .map(reader::loadFromCatalog)
+                    .containsExactly(200, 403, 403);
+        } finally {
+            cluster.run("resume apply").succeeded();
+        }
         cluster.awaitPostgres();
         try (Connection live = cluster.mirror("live")) {
             assertThat(asOf(live, before, "SELECT id FROM doors")).containsExactly("1");
-            for (String query : List.of(
+            assertLeftOut(
+                    live,
                     "TABLE keys",
                     "SELECT pin FROM doors",
                     "SELECT id FROM doors WHERE pin = '1234'",
-                    "SELECT pin FROM \"doors$changes\"")) {
-                assertThatThrownBy(() -> rows(live, query)).as(query).hasMessageContaining("no longer mirrored");
-            }
+                    "SELECT pin FROM \"doors$changes\"");
+
+            String unmigrated = positionAfter("INSERT INTO cards VALUES (2)");
+            update(source, "ALTER TABLE doors RENAME code TO pin2; ALTER TABLE cards RENAME TO keys2");
+            cluster.awaitPostgres();
+            assertThat(asOf(live, unmigrated, "SELECT id FROM doors")).containsExactly("1");
+            assertLeftOut(live, "TABLE cards", "SELECT code FROM doors");
+        }
+    }
+
+    private static void assertLeftOut(Connection mirror, String... queries) {
+        for (String query : queries) {
+            assertThatThrownBy(() -> rows(mirror, query)).as(query).hasMessageContaining("no longer mirrored");
         }
     }
 }

@@ -26,6 +26,9 @@ enum RuleMigration {
             "CREATE OR REPLACE VIEW listed AS SELECT ? AS id; GRANT SELECT ON listed TO ann", "listed"),
     NARROW_AND_GRANT_A_FUNCTION("""
             CREATE OR REPLACE FUNCTION told() RETURNS TABLE (id int) LANGUAGE sql AS 'SELECT ?'; GRANT EXECUTE ON FUNCTION told TO ann""", "told()"),
+    NARROW_AND_GRANT_A_FUNCTION_OF_THE_COMPANION("""
+            CREATE OR REPLACE FUNCTION looped() RETURNS TABLE (id int) LANGUAGE plpgsql AS 'BEGIN FOR n IN 1..1 LOOP id := ?; RETURN NEXT; END LOOP; END';
+            GRANT EXECUTE ON FUNCTION looped TO ann""", "looped()"),
     NARROW_A_HELPER(
             "CREATE OR REPLACE FUNCTION visible(n int) RETURNS bool LANGUAGE sql AS 'SELECT n = ?'; GRANT SELECT ON filtered TO ann",
             "by_helper",
@@ -69,6 +72,7 @@ enum RuleMigration {
             "told()",
             "lent()",
             "searched()",
+            "looped()",
             "everything()",
             "shown",
             "unshown",
@@ -93,6 +97,8 @@ enum RuleMigration {
             CREATE FUNCTION claims() RETURNS claim LANGUAGE sql STABLE AS 'SELECT 1, 2';
             CREATE FUNCTION visible(n int) RETURNS bool LANGUAGE sql AS 'SELECT true';
             CREATE FUNCTION told() RETURNS TABLE (id int) LANGUAGE sql AS 'SELECT 9'; REVOKE EXECUTE ON FUNCTION told FROM PUBLIC;
+            CREATE FUNCTION looped() RETURNS TABLE (id int) LANGUAGE plpgsql AS 'BEGIN FOR n IN 1..1 LOOP id := 9; RETURN NEXT; END LOOP; END';
+            REVOKE EXECUTE ON FUNCTION looped FROM PUBLIC;
             DO $$ DECLARE rule record; BEGIN
               FOR rule IN VALUES ('picked', 'docs WHERE org = 1'), ('labelled', 'docs WHERE level = ''public'''), ('lent', 'allowed'), ('everything', 'docs') LOOP
                 EXECUTE format('CREATE FUNCTION %s() RETURNS TABLE (id int) LANGUAGE sql SECURITY DEFINER AS %L', rule.column1, 'SELECT id FROM @.' || rule.column2);

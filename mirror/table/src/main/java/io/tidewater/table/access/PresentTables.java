@@ -1,0 +1,70 @@
+package io.tidewater.table.access;
+
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ChoiceMarks;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ExcludedColumn;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/** The tables that are mirrored now. What has been excluded since an earlier position is closed there too, to everybody. */
+public final class PresentTables {
+    private final Attributes database;
+    private final Map<Integer, TableSchema> byFirstId = new HashMap<>();
+    private final Map<List<String>, TableSchema> byName = new HashMap<>();
+
+    PresentTables(List<TableSchema> tables, Attributes database) {
+        this.database = database;
+        for (TableSchema table : tables) {
+            byFirstId.put(Grants.firstId(table), table);
+            byName.put(List.of(table.namespace(), table.name()), table);
+        }
+    }
+
+    /**
+     * Names the table, or a column that is used, if it may have been excluded by a setting or a migration. After a new choice,
+     * nothing tells that from being dropped.
+     *
+     * @param then the database's attributes at the table's position
+     */
+    public Optional<String> leftOut(TableSchema table, Attributes then, IntPredicate usesColumn) {
+        TableSchema same = byFirstId.get(Grants.firstId(table));
+        if (same != null && same.id() == table.id() && same.version() == table.version()) {
+            return Optional.empty();
+        }
+        boolean isChosenAnew = ChoiceMarks.differ(then, database);
+        // Another history may have given its oid and its columns' numbers to others.
+        boolean byNumbers = SourceAccess.identityIn(then).equals(SourceAccess.identityIn(database));
+        TableSchema now = same != null || byNumbers ? same : byName.get(List.of(table.namespace(), table.name()));
+        if (now == null) {
+            return Optional.of("table \"%s\"".formatted(table.name()))
+                    .filter(_ -> isChosenAnew || (byNumbers && isAtSource(table)));
+        }
+        Predicate<Column> isKept = column -> now.columns().stream()
+                .anyMatch(kept -> byNumbers
+                        ? Column.place(kept.id()) == Column.place(column.id())
+                        : kept.name().equals(column.name()));
+        List<ExcludedColumn> excluded = ExcludedColumn.of(now);
+        Predicate<Column> isExcluded = column -> excluded.stream()
+                .anyMatch(it -> byNumbers
+                        ? it.id() == Column.place(column.id())
+                        : it.name().equals(column.name()));
+        return table.sourceColumns().stream()
+                .filter(column -> usesColumn.test(column.id()))
+                .filter(isChosenAnew ? isKept.negate() : isExcluded)
+                .findFirst()
+                .map(column -> "column \"%s\" of table \"%s\"".formatted(column.name(), table.name()));
+    }
+
+    private boolean isAtSource(TableSchema table) {
+        return SourceView.oidOf(table)
+                .flatMap(oid -> database.get(SourceAccess.TOPIC + "." + SourceAccess.Kind.RELATION_OUTLINE.entry(oid)))
+                .isPresent();
+    }
+}
