@@ -32,6 +32,7 @@ final class Batcher implements ChangeSink {
 
     private static final int COLUMN_BYTES = 200;
 
+    private final CommitClock clock;
     private final long batchBytes;
     private final Uploader uploader;
     private final Publisher publisher;
@@ -50,8 +51,9 @@ final class Batcher implements ChangeSink {
     /** The newest commit of the batch that is being gathered. */
     private record Ending(Commit commit, SourceCursor cursor) {}
 
-    Batcher(Position position, long batchBytes, Uploader uploader, Publisher publisher) {
+    Batcher(Position position, CommitClock clock, long batchBytes, Uploader uploader, Publisher publisher) {
         this.position = position;
+        this.clock = clock;
         this.batchBytes = batchBytes;
         this.uploader = uploader;
         this.publisher = publisher;
@@ -106,7 +108,8 @@ final class Batcher implements ChangeSink {
                     "The source sent position %d after %d.".formatted(newPosition.value(), position.value()));
         }
         position = newPosition;
-        Commit commit = new Commit(newPosition, commitTimeMicros);
+        Commit commit = new Commit(
+                newPosition, clock.date(newPosition, commitTimeMicros, fall -> describeDatabase(transaction, fall)));
         OpenTransaction changes = close(transaction);
         if (changes.hasChunks()) {
             cut();

@@ -27,6 +27,7 @@ final class Pipeline {
     private final Uploader uploader;
     private final Publisher publisher;
     private final Batcher batcher;
+    private final CommitClock clock;
     private final ChainWriter writer;
     private final LogSlot fenceSlot;
     private LogSlot seenSlot = LogSlot.ZERO;
@@ -47,7 +48,8 @@ final class Pipeline {
         this.progressNanos = environment.nanoTime();
         this.uploader = new Uploader(environment, store, writer.epoch(), new PagePool(options.batchBytes()));
         this.publisher = new Publisher(environment, source, writer, fence, options);
-        this.batcher = new Batcher(fence.through(), options.batchBytes(), uploader, publisher);
+        this.clock = new CommitClock(fence.head());
+        this.batcher = new Batcher(fence.through(), clock, options.batchBytes(), uploader, publisher);
     }
 
     /** After an exception the pipeline is finished. */
@@ -79,6 +81,7 @@ final class Pipeline {
         } else if (idle
                 && (publisher.hasMoreToServe()
                         || (caughtUpMicros.isPresent() && quiet.compareTo(options.heartbeatInterval()) >= 0))) {
+            caughtUpMicros.ifPresent(clock::pass);
             publisher.submitHeartbeat(caughtUpMicros);
         }
     }

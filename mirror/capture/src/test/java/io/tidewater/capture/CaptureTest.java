@@ -16,7 +16,10 @@ import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
@@ -237,6 +240,36 @@ class CaptureTest {
         run(stale, Duration.ofSeconds(2));
 
         assertThat(stale.report().problems()).containsExactly(Capture.NO_QUORUM);
+    }
+
+    @Test
+    void aCommitIsDatedAfterAllThatIsPublishedOrRecordsTheStepBack() {
+        run(capture, Duration.ofSeconds(3));
+        long heartbeat = published().head().head().freshAsOfMicros();
+
+        MetalogEntry late = commitDated(1, heartbeat - 400_000);
+        assertThat(late.head().commitTimeMicros()).isEqualTo(heartbeat);
+        assertThat(late.schemaChanges()).isEmpty();
+
+        long ahead = heartbeat + 120_000_000;
+        assertThat(commitDated(2, ahead).head().commitTimeMicros()).isEqualTo(ahead);
+        MetalogEntry putRight = commitDated(3, heartbeat + 5);
+        assertThat(putRight.head().commitTimeMicros()).isEqualTo(heartbeat + 5);
+        var recorded = (SchemaChange.OfDatabase) putRight.schemaChanges().getFirst();
+        assertThat(ClockFall.all(recorded.change().applyTo(Attributes.NONE)))
+                .containsExactly(new ClockFall(new Position(3), heartbeat + 5, ahead));
+    }
+
+    private MetalogEntry commitDated(long number, long micros) {
+        var position = new Position(number);
+        source.append(
+                number,
+                sink -> sink.commit(number, position, micros, () -> new SourceCursor("kestrel", position, 0, "")));
+        run(capture, Duration.ofSeconds(1));
+        return published().entries.stream()
+                .filter(entry -> entry.through().equals(position))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

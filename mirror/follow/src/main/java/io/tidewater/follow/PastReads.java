@@ -8,6 +8,7 @@ import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
 
@@ -32,6 +33,7 @@ final class PastReads {
         while (true) {
             Timeline timeline = reads.awaitTimeline(reads.patience(options, ProvenReads.LIMIT));
             MirrorSnapshot newest = timeline.served(database).snapshot();
+            requireOnePosition(asOf, timeline, cancellation);
             if (asOf.excludes(new Commit(newest.position(), newest.stamp().commitTimeMicros()))) {
                 requireNotSkipped(asOf, newest);
                 return reads.admit(timeline.passed(asOf, cancellation), options);
@@ -58,6 +60,33 @@ final class PastReads {
     private boolean isAboutToBeKnown(AsOf asOf) {
         return asOf instanceof AsOf.AtTime wanted
                 && wanted.time().isBefore(environment.now().plus(CLOCK_ERROR));
+    }
+
+    /** A time that has come twice is refused for as long as its first coming is retained. */
+    private static void requireOnePosition(AsOf asOf, Timeline timeline, Cancellation cancellation) {
+        if (!(asOf instanceof AsOf.AtTime(long micros))) {
+            return;
+        }
+        for (ClockFall fall : ClockFall.all(timeline.history().newestDatabase())) {
+            if (fall.repeats(micros)
+                    && !hasExpired(new Position(fall.position().value() - 1), timeline, cancellation)) {
+                throw new ReadException(
+                        ReadException.Reason.NO_SUCH_POSITION,
+                        "%s has no one position, since the times of commits stepped back over it at position %d. Give a position instead"
+                                .formatted(asOf, fall.position().value()));
+            }
+        }
+    }
+
+    private static boolean hasExpired(Position position, Timeline timeline, Cancellation cancellation) {
+        try {
+            if (timeline.served(Database.LIVE).snapshot().position().isAfter(position)) {
+                var _ = timeline.passed(new AsOf.AtPosition(position), cancellation);
+            }
+            return false;
+        } catch (ReadException e) {
+            return e.reason() == ReadException.Reason.EXPIRED;
+        }
     }
 
     private static void requireNotSkipped(AsOf asOf, MirrorSnapshot newest) {

@@ -7,6 +7,9 @@ import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
@@ -84,6 +87,31 @@ class PastReadsTest {
         assertThatThrownBy(() -> at(2)).hasMessageContaining("further back than tables.retention");
         assertThat(at(3).position().value()).isEqualTo(3);
         assertThatThrownBy(() -> at(4)).hasMessageContaining("future");
+    }
+
+    @Test
+    void aTimeThatCameTwiceIsRefusedUntilItsFirstComingHasExpired() {
+        create(1);
+        commit("insert", 1);
+        publish();
+        var fall = new ClockFall(new Position(3), 3, 100);
+        written.describe(AttributeChange.between(Attributes.NONE, ClockFall.attributesOf(List.of(fall))));
+        written.describe(Attributes.NONE);
+        publish();
+        written.compact();
+        commit("insert", 2);
+        commit("insert", 3);
+        publish();
+
+        assertThat(atTime(1).position().value()).isOne();
+        assertThatThrownBy(() -> atTime(5)).hasMessageContaining("has no one position");
+
+        pass(Duration.ofMinutes(16));
+        assertThat(atTime(5).position().value()).isEqualTo(5);
+    }
+
+    private Snapshot atTime(long micros) {
+        return node.asOf(Database.LIVE, new AsOf.AtTime(micros), Cancellation.NONE);
     }
 
     private void pass(Duration time) {

@@ -137,8 +137,12 @@ final class WrittenMirror {
     }
 
     void describe(Attributes database) {
+        describe(AttributeChange.replacingAll(database));
+    }
+
+    void describe(AttributeChange change) {
         begin();
-        unpublished.add(new SchemaChange.OfDatabase(new Position(position), AttributeChange.replacingAll(database)));
+        unpublished.add(new SchemaChange.OfDatabase(new Position(position), change));
     }
 
     void beginCopy(int tableId) {

@@ -44,9 +44,11 @@ final class Captured {
             assertThat(entry.after().value()).isEqualTo(position);
             position = entry.through().value();
             for (SchemaChange change : entry.schemaChanges()) {
-                tables.compute(
-                        ((SchemaChange.OfTable) change).tableId(),
-                        (_, _) -> change instanceof SchemaChange.Define define ? define.table() : null);
+                if (change instanceof SchemaChange.OfTable ofTable) {
+                    tables.compute(
+                            ofTable.tableId(),
+                            (_, _) -> change instanceof SchemaChange.Define define ? define.table() : null);
+                }
             }
             entry.tables()
                     .forEach(table -> steps.computeIfAbsent(table.tableId(), _ -> new ArrayList<>())

@@ -1,0 +1,41 @@
+package io.tidewater.table.schema;
+
+import com.google.common.base.Splitter;
+import io.tidewater.base.Position;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A commit that is dated before a time which the mirror had already passed. The times between the two have no one position.
+ *
+ * @param fromMicros the commit's own time
+ * @param untilMicros the latest time before it
+ */
+public record ClockFall(Position position, long fromMicros, long untilMicros) {
+    /** Capture writes it, whatever the source. */
+    static final String TOPIC = "clock_falls";
+
+    public static List<ClockFall> all(Attributes database) {
+        return database.topic(TOPIC).values().entrySet().stream()
+                .map(fall -> {
+                    List<String> times = Splitter.on(',').splitToList(fall.getValue());
+                    return new ClockFall(
+                            new Position(Long.parseLong(fall.getKey())),
+                            Long.parseLong(times.getFirst()),
+                            Long.parseLong(times.getLast()));
+                })
+                .toList();
+    }
+
+    public static Attributes attributesOf(Collection<ClockFall> falls) {
+        return Attributes.of(falls.stream()
+                .collect(Collectors.toMap(
+                        fall -> TOPIC + "." + fall.position.value(),
+                        fall -> fall.fromMicros + "," + fall.untilMicros)));
+    }
+
+    public boolean repeats(long micros) {
+        return fromMicros <= micros && micros < untilMicros;
+    }
+}
