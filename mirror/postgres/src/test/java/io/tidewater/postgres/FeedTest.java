@@ -1,11 +1,14 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
@@ -73,6 +76,36 @@ class FeedTest extends OnEachVersion {
         rig.startCapture();
         Eventually.until("every table has been copied again", () -> rig.history() != history);
         assertRestartedAfter(before, 1);
+    }
+
+    @Test
+    void aLostSlotStopsEarlierReadersAndGivesNoFeedToANamesake() throws IOException {
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO t VALUES (1); INSERT INTO u VALUES (4711)");
+        rig.start();
+        long before = rig.settled().position().value();
+        long history = rig.history();
+        rig.stopCapture();
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            SlotState.drop(link);
+        }
+        rig.sql(
+                "INSERT INTO t VALUES (2); DELETE FROM t WHERE id = 2; DROP TABLE u; CREATE TABLE u (LIKE t INCLUDING ALL)");
+
+        rig.startCapture();
+
+        Eventually.until("every table has been copied again", () -> rig.history() != history);
+        Snapshot mirror = rig.assertMirrored();
+        TableSchema table = MirrorRig.table(mirror, "t");
+        assertAll(
+                () -> assertThatThrownBy(() -> FeedReplay.countAfter(mirror, table, before))
+                        .hasMessageContaining("no longer has all entries"),
+                () -> assertThat(FeedReplay.values(mirror, MirrorRig.table(mirror, "u")))
+                        .doesNotContain(new Value.OfLong(4711)));
+        assertThat(FeedReplay.countAfter(
+                        mirror, table, mirror.summary(table.id()).feedAfter().value()))
+                .isEqualTo(2);
+        assertThat(FeedReplay.operationsAfter(mirror, table, 0)).containsExactly("insert", "truncate", "insert");
     }
 
     @ParameterizedTest

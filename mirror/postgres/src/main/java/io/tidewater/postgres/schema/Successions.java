@@ -112,8 +112,8 @@ final class Successions {
     void await(Collection<MirroredTable> dropped, boolean sameHistory) {
         for (MirroredTable table : dropped) {
             byFirstId.put(Grants.firstId(table.schema()), new Earlier(table, sameHistory));
-            // Its namesake may be open to more readers.
-            if (Grants.restriction(table.schema()).isEmpty()) {
+            // In the same history a namesake is another table. And it may be open to more readers.
+            if (!sameHistory && Grants.restriction(table.schema()).isEmpty()) {
                 byName.put(table.source().toString(), new Earlier(table, false));
             }
         }

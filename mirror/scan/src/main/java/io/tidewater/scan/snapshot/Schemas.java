@@ -85,7 +85,10 @@ public record Schemas(
                     ReadException.Reason.INCOMPLETE,
                     "materialized view \"%s\" has not been populated".formatted(table.name()));
         }
-        if (!request.feed() && !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
+        // A partition's rows reach the feed as they are copied. Unverified ones may have changed without an entry.
+        if (request.feed()
+                ? !Gap.unverified(table).isEmpty()
+                : !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
                     Gap.unverified(table).isEmpty()

@@ -11,6 +11,7 @@ import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
@@ -229,6 +230,7 @@ final class Fold {
 
     private void follow(Span span) {
         Map<Integer, TableState> earlier = tables;
+        List<Position> newCopies = new ArrayList<>();
         for (SchemaChange change : span.schemaChanges()) {
             if (change instanceof SchemaChange.Define(Position position, TableSchema schema)) {
                 TableState table = tables.get(schema.id());
@@ -237,7 +239,11 @@ final class Fold {
                 TableState table = table(copying.tableId());
                 put(table.with(table.schema(), copying.copying()));
             } else if (change instanceof SchemaChange.OfDatabase described) {
-                database = described.change().applyTo(database);
+                Attributes now = described.change().applyTo(database);
+                if (LostLog.liesBetween(database, now)) {
+                    newCopies.add(change.position());
+                }
+                database = now;
             }
         }
         for (TableSteps steps : span.tables()) {
@@ -253,6 +259,7 @@ final class Fold {
             count(dropped.objects(), -1);
             dropped.feed().pages().forEach(this::release);
         });
+        newCopies.forEach(handovers::loseLogBefore);
         tables = handovers.tables();
         vacated = handovers.vacated();
     }

@@ -6,11 +6,12 @@ import io.tidewater.base.Position;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
+import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.pcollections.TreePMap;
 
@@ -52,6 +53,20 @@ final class Handovers {
             } else if (change instanceof SchemaChange.Drop(Position position, int id) && tables.containsKey(id)) {
                 discard.accept(drop(table(id), position));
             }
+        }
+    }
+
+    /** A table that was copied there after a loss of the log may lack entries just before. */
+    void loseLogBefore(Position copy) {
+        for (TableSteps steps : span.tables()) {
+            TableState table = tables.get(lastCopy(steps.tableId()));
+            if (table == null) {
+                continue;
+            }
+            truncationAt(steps.tableId(), copy).ifPresent(commit -> {
+                var missing = new Commit(new Position(copy.value() - 1), commit.timeMicros() - 1);
+                tables = tables.plus(table.id(), table.with(table.feed().missing(missing)));
+            });
         }
     }
 
@@ -101,11 +116,15 @@ final class Handovers {
 
     private boolean isTruncated(int id, Position position) {
         SchemaChange.Succession next = byPredecessor.get(id);
-        List<Step> steps = span.steps(id);
-        return steps.stream()
-                        .anyMatch(step -> step instanceof Truncation
-                                && step.lastPosition().equals(position))
-                || (next != null && isTruncated(next.tableId(), position));
+        return truncationAt(id, position).isPresent() || (next != null && isTruncated(next.tableId(), position));
+    }
+
+    private Optional<Commit> truncationAt(int id, Position position) {
+        return span.steps(id).stream()
+                .filter(step ->
+                        step instanceof Truncation && step.lastPosition().equals(position))
+                .map(Step::lastCommit)
+                .findFirst();
     }
 
     private int lastCopy(int id) {
