@@ -1,5 +1,7 @@
 package io.tidewater.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.ClusterStatus.NodeStatus;
@@ -28,6 +30,7 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.BoundedCache;
+import io.tidewater.scan.cache.CacheExpiry;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
@@ -59,6 +62,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     /** With no read waiting, the logs are polled this many times less often. */
     private static final int IDLE_SLOWDOWN = 8;
 
+    private static final int EXPIRIES_PER_PURGE = 720;
     private static final Duration MAX_IDLE_PERIOD = Duration.ofMillis(500);
     private static final Duration VERSIONS_PERIOD = Duration.ofMillis(250);
     private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(2);
@@ -132,11 +136,16 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 port.peers(),
                 context.get(Settings.QUERY_AGREEMENT).equals("on"),
                 context.config().nodes(Role.QUERY).size() > 1);
-        var mirror = new MirrorFollower(
-                environment, store, context.config().id(), FollowerOptions.of(context), Optional.of(peering));
+        var options = FollowerOptions.of(context);
+        var mirror = new MirrorFollower(environment, store, context.config().id(), options, Optional.of(peering));
         mirror.follower.restoreGuard().remember(new Position(new HighestPosition(context).value()));
         mirror.register(context.metrics());
         port.serve(mirror::answer);
+        Duration purgeWithin = context.get(Settings.TABLES_PURGE_WITHIN);
+        mirror.loop("expire the disk cache", () -> {
+            CacheExpiry.sweep(requireNonNull(options.cacheDirectory()), purgeWithin, environment.now());
+            environment.sleep(Comparators.max(REQUESTS_PERIOD, purgeWithin.dividedBy(EXPIRIES_PER_PURGE)));
+        });
         return mirror.startThreads();
     }
 

@@ -12,6 +12,8 @@ import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -68,6 +70,22 @@ class CachedBytesTest {
 
         assertThat(second.bytesFetched()).isZero();
         assertThat(second.disk().usedBytes()).isEqualTo(first.disk().usedBytes());
+    }
+
+    @Test
+    void blocksLeaveTheDiskWellWithinThePurgeTimeAndAreFetchedAgain() {
+        Storage storage = restart(8 * MB);
+        var bytes = new CachedBytes(storage, stored("file", 3 * MB, new Random(1)));
+        byte[] truth = bytes.read(0, 3 * MB);
+        Duration purge = Duration.ofDays(30);
+
+        CacheExpiry.sweep(directory, purge, Instant.now().plus(Duration.ofDays(3)));
+        bytes.read(0, 3 * MB);
+        assertThat(storage.bytesFetched()).isEqualTo(3 * MB);
+
+        CacheExpiry.sweep(directory, purge, Instant.now().plus(Duration.ofDays(8)));
+        assertThat(directory).isDirectoryNotContaining(file -> file.toFile().length() >= MB);
+        assertThat(bytes.read(0, 3 * MB)).isEqualTo(truth);
     }
 
     @Test
