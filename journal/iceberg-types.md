@@ -16,7 +16,7 @@ The scale is the most that the table's values need, so it can differ between pos
 
 The converted column has a field id of its own, and the text stays in the file unread. Replacing it in the footer would move a row group's middle, by which Spark gives groups to tasks.
 
-**Left as strings.** Enums, arrays and `json`. Nobody takes them for another type, and equality holds. An engine orders them by bytes, as it does collated text.
+**Which types.** `LikeTypes` lists those that compute alike, after [a list of the others](bugs/iceberg-types-kept-their-names.md) fell short. Text under a linguistic collation is not among them. That renames most text columns of most databases, so `query.iceberg_text_order=bytes` lets an operator accept the engines' order.
 
 **Cost.** Files with a converted column pass through the query node, and have no bounds for it in the manifest. Neither was timed. Storing such numerics as scaled integers would end both.
 

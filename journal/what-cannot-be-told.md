@@ -4,6 +4,8 @@ Each of these was weighed by reading, and stays a known issue. No option here wa
 
 ## Missed entries through Iceberg
 
+The first option was [built later](bugs/iceberg-feed-hid-its-gap.md), at the cost named here.
+
 A read with a lower bound must fail if entries after it are gone, and a read without one must get what is kept. An engine applies its filter itself, and the files that `_position > last` selects are among those that no filter selects.
 
 | option | why not |

@@ -16,6 +16,14 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-dialect</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-scan</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-testkit</artifactId>
       <scope>test</scope>
     </dependency>

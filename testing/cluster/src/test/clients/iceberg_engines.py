@@ -20,7 +20,10 @@ class PyIceberg:
         self.kept = {}
 
     def position(self, name):
-        return int(self.catalog.load_table(("public", name)).current_snapshot().summary["tidewater.position"])
+        return int(self.summary(name)["tidewater.position"])
+
+    def summary(self, name):
+        return self.catalog.load_table(("public", name)).current_snapshot().summary
 
     def rows(self, name, columns="*", where="true"):
         scan = self.catalog.load_table(("public", name)).scan(row_filter=where, selected_fields=columns.split(","))
@@ -52,7 +55,10 @@ class Spark:
             self.spark.conf.set(f"{catalog}.{key}", value)
 
     def position(self, name):
-        return int(self.spark.table(f"{self.name}.public.{name}.snapshots").first().summary["tidewater.position"])
+        return int(self.summary(name)["tidewater.position"])
+
+    def summary(self, name):
+        return self.spark.table(f"{self.name}.public.`{name}`.snapshots").first().summary
 
     def rows(self, name, columns="*", where="true"):
         return self.spark.sql(f"SELECT {columns} FROM {self.name}.public.`{name}` WHERE {where}").collect()

@@ -157,6 +157,16 @@ public final class Settings {
             "Query nodes, the file's last, that [give up their tenants](tenant-owners.md#nodes-for-analyses) while large queries go on beside dashboards. `auto` is a quarter of six or more.",
             text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.count(text)));
 
+    /**
+     * {@code bytes} keeps the names of text columns in Iceberg. Off because engines then sort them, and answer {@code <} and
+     * {@code max}, otherwise than the source. Set it where jobs only match, group and join text. See journal/iceberg-types.md.
+     */
+    public static final Setting<String> QUERY_ICEBERG_TEXT_ORDER = choice(
+            "query.iceberg_text_order",
+            "With `source`, Iceberg calls a text column `NAME_as_stored` unless its collation sorts by bytes, as engines do. With `bytes`, you accept their order, and it keeps its name.",
+            "source",
+            "bytes");
+
     public static final Setting<String> QUERY_AGREEMENT = choice(
             "query.agreement",
             "Whether query nodes order reads among themselves: `on`, or `off`, with which each read waits for the store.",

@@ -8,6 +8,7 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.ReadSigner;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
+import io.tidewater.scan.ReadException;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.state.MirrorState;
@@ -115,7 +116,7 @@ public final class CatalogServer {
                 handler.handle(exchange);
             } catch (Refusal refusal) {
                 refuser.refuse(exchange, refusal);
-            } catch (StoreException e) {
+            } catch (StoreException | ReadException e) {
                 refuser.refuse(exchange, unavailable(String.valueOf(e.getMessage())));
             } catch (RejectedExecutionException _) {
                 refuser.refuse(exchange, unavailable("This node is stopping."));

@@ -13,6 +13,7 @@ import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,11 +37,6 @@ final class ColumnConversions {
     /** The growing buffer, and the result. */
     private static final int COPIES = 3;
 
-    private static final Pattern PADDED = Pattern.compile("character\\(\\d+\\)|bpchar");
-    /** The types that are held as text, and that users order, add up or match otherwise than their text. */
-    private static final Pattern UNLIKE_THEIR_TEXT = Pattern.compile(
-            "(interval|timestamp)[^\\[]*|time(\\(\\d\\))? with time zone|money|inet|cidr|oid|xid8|pg_lsn|[^(]*\\bcitext");
-
     private record Surveyed(String origin, Column column, Mask hidden) {}
 
     private record Extended(String origin, List<Column> columns, List<Serving.Converted> added, int length) {}
@@ -49,6 +44,7 @@ final class ColumnConversions {
     private final Environment environment;
     private final ObjectStore store;
     private final Rewrites rewrites;
+    private final LikeTypes likeTypes;
     private final Cache<Surveyed, ValueSurvey> surveys = Caffeine.newBuilder()
             .maximumWeight(REMEMBERED_FILES * 100L)
             .weigher((Surveyed key, ValueSurvey _) -> 100 + key.hidden().count())
@@ -56,24 +52,25 @@ final class ColumnConversions {
     private final Cache<Extended, Integer> lengths =
             Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
-    ColumnConversions(Environment environment, ObjectStore store, Rewrites rewrites) {
+    ColumnConversions(Environment environment, ObjectStore store, Rewrites rewrites, LikeTypes likeTypes) {
+        this.likeTypes = likeTypes;
         this.environment = environment;
         this.store = store;
         this.rewrites = rewrites;
     }
 
-    Serving choose(Column column, List<Part> parts) {
+    Serving choose(Column column, Attributes database, List<Part> parts) {
         ColumnType type = column.type();
-        if (UNLIKE_THEIR_TEXT.matcher(type.sourceName()).matches()) {
+        if (!likeTypes.include(column, database)) {
             return new Serving.Apart(column);
         }
-        if (type.sourceName().equals("numeric")) {
+        if (LikeTypes.isNumberAsText(type)) {
             ValueSurvey all = survey(column, parts, (texts, row) -> ValueSurvey.ofNumber(text(texts, row)));
             return all.fitsSomeType()
                     ? new Serving.Converted(column, ColumnType.numeric(ColumnType.MAX_DIGITS, all.scale()))
                     : new Serving.Apart(column);
         }
-        if (PADDED.matcher(type.sourceName()).matches()) {
+        if (LikeTypes.isPadded(type)) {
             return survey(
                                     column,
                                     parts,
@@ -145,7 +142,8 @@ final class ColumnConversions {
 
     /** The part's file with the converted ones of its table's columns. */
     Content content(Part part, List<Column> columns, List<Serving.Converted> added) {
-        if (added.stream().allMatch(column -> isAllNull(part, column.stored()))) {
+        if (part.content() instanceof Content.Refused
+                || added.stream().allMatch(column -> isAllNull(part, column.stored()))) {
             return part.content();
         }
         int offset = Appendix.offset(part.file());

@@ -9,6 +9,7 @@ import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.Redaction;
 import io.tidewater.table.state.Extent;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -87,6 +88,14 @@ sealed interface Content {
 
         private Redaction redaction(ByteSource source) {
             return RECENT.get(this, _ -> Redaction.keeping(keptColumnIds, file, source));
+        }
+    }
+
+    /** A file that fails whenever it is read, so that only a reader whose filter passes over it goes on. */
+    record Refused(int length, String type, String message) implements Content {
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            throw new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, type, message);
         }
     }
 

@@ -34,6 +34,8 @@ final class FileGateway {
 
     private record Span(int from, int to) {}
 
+    record Opened(Content content, Readers.Reader reader) {}
+
     private final Environment environment;
     private final ObjectStore store;
     private final Versions versions;
@@ -53,7 +55,10 @@ final class FileGateway {
     void handle(HttpExchange exchange) throws IOException {
         Matcher key = ACCESS_KEY.matcher(CatalogServer.header(exchange, "Authorization"));
         Content content = open(
-                exchange.getRequestURI().getPath(), key.find() ? key.group(1) : "", !CatalogServer.isHead(exchange));
+                        exchange.getRequestURI().getPath(),
+                        key.find() ? key.group(1) : "",
+                        !CatalogServer.isHead(exchange))
+                .content();
         if (CatalogServer.isHead(exchange)) {
             exchange.getResponseHeaders().set("Content-Length", Integer.toString(content.length()));
             Visits.current().awaitClient();
@@ -104,7 +109,7 @@ final class FileGateway {
     }
 
     /** @param reading whether its bytes are read here and now */
-    Content open(String path, String accessKey, boolean reading) {
+    Opened open(String path, String accessKey, boolean reading) {
         Matcher folder = PATH.matcher(path);
         Pinned pinned = (folder.matches() ? Pinned.ofFolder(folder.group(1)) : Optional.<Pinned>empty())
                 .orElseThrow(FileGateway::denied);
@@ -128,7 +133,7 @@ final class FileGateway {
             connection.heard();
             planned.ifPresent(state -> connection.plan(pinned.relation(), state, pinned.forPython()));
         }
-        return content;
+        return new Opened(content, holder.reader());
     }
 
     Optional<Extent> inBucket(Content content) {

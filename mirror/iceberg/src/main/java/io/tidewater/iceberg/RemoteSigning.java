@@ -24,7 +24,8 @@ import java.util.regex.Pattern;
 /**
  * Iceberg's remote signing. A client asks before each request for a file, and goes where the answer says. That is the bucket
  * if the file is large, is a whole object and is served as stored, and otherwise the {@link FileGateway}. A signature
- * opens all of an object, so it is never given for a pack, or for a file that holds a dropped column.
+ * opens all of an object, so it is never given for a pack, or for a file that holds a dropped column. Nor can it be
+ * taken back, so only the owner gets one.
  */
 final class RemoteSigning {
     private static final Pattern KEY_AND_FILE = Pattern.compile("/(\\w+)(/.*)");
@@ -74,8 +75,9 @@ final class RemoteSigning {
         }
         String accessKey = address.group(1);
         String path = address.group(2);
-        Content content = gateway.open(path, accessKey, false);
-        SignedRead answer = Optional.of(content)
+        FileGateway.Opened opened = gateway.open(path, accessKey, false);
+        SignedRead answer = Optional.of(opened.content())
+                .filter(_ -> opened.reader().grants().owner())
                 .filter(it -> request.method().equals("GET") && it.length() >= LARGE_BYTES)
                 .flatMap(gateway::inBucket)
                 .filter(this::isWhole)

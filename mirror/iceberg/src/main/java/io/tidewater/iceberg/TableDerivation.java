@@ -8,6 +8,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.parquet.ByteSource;
@@ -33,7 +34,6 @@ import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +44,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -103,7 +104,7 @@ final class TableDerivation {
         List<Part> found = feed ? feedParts() : targetParts();
         List<Part> parts = found.isEmpty() ? List.of(placeholder()) : found;
         List<Serving> servings = columns.stream()
-                .map(column -> conversions.choose(column, parts))
+                .map(column -> conversions.choose(column, state.database(), parts))
                 .toList();
         List<Serving.Converted> converted = Streams.stream(Iterables.filter(servings, Serving.Converted.class))
                 .toList();
@@ -259,14 +260,37 @@ final class TableDerivation {
 
     private List<Part> feedParts() {
         LongFunction<Descent> descents = table.feed().past().descents();
-        return Streams.mapWithIndex(table.feed().steps(page -> page.read(environment, store)), Map::entry)
+        Stream<Part> kept = Streams.mapWithIndex(table.feed().steps(page -> page.read(environment, store)), Map::entry)
                 .filter(step ->
                         step.getKey().lastPosition().isAtOrAfter(table.feed().oldestPosition()))
                 .map(step -> switch (step.getKey()) {
                     case Segment segment -> feedPart(segment, descents.apply(step.getValue()));
                     case Truncation truncation -> truncationRow(truncation);
-                })
-                .toList();
+                });
+        return Stream.concat(gap().stream(), kept).toList();
+    }
+
+    /** Stands for the missing entries. The catalog sees no filter, but an engine reads this unless its filter rules them out. */
+    private Optional<Part> gap() {
+        Commit missing = table.feed().past().lastMissing();
+        if (missing.timeMicros() == 0) {
+            return Optional.empty();
+        }
+        Part bounds = rows(
+                Stream.of(Commit.NONE, missing)
+                        .map(end -> Map.<Column, Value>of(
+                                ChangeColumns.POSITION,
+                                new Value.OfLong(end.position().value()),
+                                ChangeColumns.COMMIT_TIME,
+                                new Value.OfLong(end.timeMicros())))
+                        .toList(),
+                Mask.of(0, 1));
+        return Optional.of(refused(
+                bounds,
+                List.of(ChangeColumns.POSITION, ChangeColumns.COMMIT_TIME),
+                "EntriesAreMissing",
+                "This feed lacks entries up to position %d. Filter it by _position > %1$d or later. If you need those entries, read the table again."
+                        .formatted(missing.position().value())));
     }
 
     /** A file with an entry that cannot be shown fails when it is read, so a reader who skips it by position goes on. */
@@ -280,16 +304,18 @@ final class TableDerivation {
                 .firstFlaw(ByteSource.of(environment, store, segment.file()), expired)
                 .map(reason -> refused(
                         part,
+                        ChangeColumns.ALL,
+                        "InexactEntry",
                         "An entry up to position %s of this feed %s. Read the feed from after that position, or with SQL."
                                 .formatted(segment.lastPosition(), reason)))
                 .orElse(part);
     }
 
-    /** Only the change columns keep their bounds, since a filter on another must not pass over the file. */
-    private static Part refused(Part part, String message) {
+    /** Only some columns keep their bounds, since a filter on another must not pass over the file. */
+    private static Part refused(Part part, List<Column> bounded, String type, String message) {
         DataFile file = part.file();
         List<ColumnStats> unbounded = file.columns().stream()
-                .map(stats -> stats.columnId() > TableSchema.ROW_ID.id()
+                .map(stats -> bounded.stream().anyMatch(column -> column.id() == stats.columnId())
                         ? stats
                         : new ColumnStats(
                                 stats.columnId(), Math.min(stats.nullCount(), file.rows() - 1), 0, null, null))
@@ -298,9 +324,7 @@ final class TableDerivation {
                 file.with(unbounded),
                 part.origin(),
                 part.source(),
-                new Content.Rewritten(file.length(), () -> {
-                    throw new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, "InexactEntry", message);
-                }),
+                new Content.Refused(file.length(), type, message),
                 part.hidden());
     }
 
@@ -339,16 +363,20 @@ final class TableDerivation {
     }
 
     private Part oneRow(Map<Column, Value> values, Mask hidden) {
+        return rows(List.of(values), hidden);
+    }
+
+    private Part rows(List<Map<Column, Value>> rows, Mask hidden) {
         List<Column> all = ChangeColumns.of(table.schema());
-        var row = new RowBlock(all.stream()
+        var block = new RowBlock(all.stream()
                 .map(column -> {
-                    VectorBuilder vector = VectorBuilder.of(column.type(), 1);
-                    vector.addValue(values.get(column));
+                    VectorBuilder vector = VectorBuilder.of(column.type(), rows.size());
+                    rows.forEach(values -> vector.addValue(values.get(column)));
                     return vector.build();
                 })
                 .toList());
         EncodedFile file = new ParquetWriter(all, List.of(ChangeColumns.POSITION.id()))
-                .append(row)
+                .append(block)
                 .finish();
         return new Part(
                 file.unplaced(), "", () -> ByteSource.of(file.bytes(), 0), new Content.Derived(file.bytes()), hidden);

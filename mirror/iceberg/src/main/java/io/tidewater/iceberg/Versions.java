@@ -99,7 +99,13 @@ final class Versions implements Connection.History {
     /** @param applied the state that a read of the target tables would see now */
     Versions(NodeContext context, ObjectStore store, Supplier<MirrorState> applied, Rewrites rewrites) {
         this.rewrites = rewrites;
-        conversions = new ColumnConversions(context.environment(), store, rewrites);
+        conversions = new ColumnConversions(
+                context.environment(),
+                store,
+                rewrites,
+                context.get(Settings.QUERY_ICEBERG_TEXT_ORDER).equals("bytes")
+                        ? LikeTypes.BUT_FOR_TEXT_ORDER
+                        : LikeTypes.EXACT);
         this.context = context;
         this.store = store;
         this.applied = applied;

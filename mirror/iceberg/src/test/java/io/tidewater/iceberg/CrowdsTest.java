@@ -154,7 +154,7 @@ class CrowdsTest {
                         Environment.SYSTEM,
                         catalog.store,
                         rewrites,
-                        new ColumnConversions(Environment.SYSTEM, catalog.store, rewrites),
+                        new ColumnConversions(Environment.SYSTEM, catalog.store, rewrites, LikeTypes.EXACT),
                         catalog.state(),
                         new Relation(1, false),
                         false)

@@ -186,7 +186,7 @@ class ServedTablesTest {
                         clock,
                         catalog.store,
                         rewrites,
-                        new ColumnConversions(clock, catalog.store, rewrites),
+                        new ColumnConversions(clock, catalog.store, rewrites, LikeTypes.EXACT),
                         catalog.state(),
                         new Relation(1, false),
                         false)

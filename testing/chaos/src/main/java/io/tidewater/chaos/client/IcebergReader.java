@@ -37,6 +37,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Type;
@@ -127,7 +128,9 @@ final class IcebergReader implements AutoCloseable {
     private record FetchedFile(ByteSource bytes, PositionDeleteIndex deleted) {}
 
     private static Fetched fetch(Probe probe, org.apache.iceberg.Table table) throws IOException {
-        try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+        var filter = probe.readsFeed() ? Expressions.greaterThan("_position", probe.after()) : Expressions.alwaysTrue();
+        try (CloseableIterable<FileScanTask> tasks =
+                table.newScan().filter(filter).planFiles()) {
             return new Fetched(
                     probe,
                     table.schema(),

@@ -309,23 +309,26 @@ class GrantsIT {
     }
 
     @Test
-    void theBucketIsOpenedOnlyForAGrantedWholeFileWithoutDroppedColumns() throws SQLException {
-        var user = new Analyst("direct", "large", "large$changes", "open", "open$changes");
-        JsonNode large = json(user.load(user.prefix(), "large"));
-        JsonNode small = json(user.load(user.prefix(), "open"));
+    void theBucketIsOpenedOnlyToTheOwnerForAWholeFileWithoutDroppedColumns() throws SQLException {
+        var user = new Analyst("direct", "large", "large$changes");
+        var owner = new Analyst(cluster.addresses().variables());
+        JsonNode granted = json(user.load(user.prefix(), "large"));
+        JsonNode large = json(owner.load(owner.prefix(), "large"));
+        JsonNode small = json(owner.load(owner.prefix(), "open"));
         String bucket = cluster.addresses().variables().get("AWS_ENDPOINT_URL");
 
         assertThat(json(sign("GET", large, large)).get("uri").asText()).startsWith(bucket);
         assertThat(json(sign("GET", small, small)).get("uri").asText()).doesNotStartWith(bucket);
+        assertThat(json(sign("GET", granted, granted)).get("uri").asText()).doesNotStartWith(bucket);
         assertThat(sign("GET", large, small).statusCode()).isEqualTo(403);
         assertThat(sign("DELETE", large, large).statusCode()).isEqualTo(400);
 
         change("ALTER TABLE large DROP pin");
-        JsonNode without = json(user.load(user.prefix(), "large"));
+        JsonNode without = json(owner.load(owner.prefix(), "large"));
         assertThat(json(sign("GET", without, without)).get("uri").asText()).doesNotStartWith(bucket);
 
         cluster.run("user revoke direct large").succeeded();
-        Eventually.until("signing ends", () -> sign("GET", large, large).statusCode() == 403);
+        Eventually.until("signing ends", () -> sign("GET", granted, granted).statusCode() == 403);
     }
 
     /** Asks where to send a request for a table's first file, with the key that came with another or the same. */
@@ -352,6 +355,10 @@ class GrantsIT {
 
     private static final class Analyst {
         private final Map<String, String> variables;
+
+        Analyst(Map<String, String> variables) {
+            this.variables = variables;
+        }
 
         Analyst(String name, String... grants) {
             variables = Splitter.on("export ")

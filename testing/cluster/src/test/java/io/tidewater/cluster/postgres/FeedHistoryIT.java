@@ -73,8 +73,8 @@ class FeedHistoryIT {
         assertThat(read("applied", first)).isEqualTo(entries);
         assertThat(read("live", "SELECT id FROM \"bag$changes\" WHERE amount > 6.5 AND m < 'glad'"))
                 .containsExactly("1");
-        assertThat(iceberg("bag", "print(feed.scan('amount > 6', ('id', 'm')).to_arrow().to_pylist())"))
-                .isEqualTo("[{'id': 1, 'm': 'sad'}]");
+        assertThat(iceberg("bag", "print(feed.scan('amount > 6', ('id', 'm_as_stored')).to_arrow().to_pylist())"))
+                .isEqualTo("[{'id': 1, 'm_as_stored': 'sad'}]");
     }
 
     @Test
@@ -361,6 +361,8 @@ class FeedHistoryIT {
             assertThat(rows(live, "TABLE notes")).isEmpty();
         }
         assertThat(after("notes", last)).hasSize(12);
+        assertThat(read("live", "SET tidewater.as_of = %d; TABLE notes".formatted(unpublished)))
+                .containsExactly("55000");
         assertThat(after("notes", unpublished + (1L << 30))).containsExactly(MISSED);
         cluster.run("verify").succeeded();
     }
