@@ -59,7 +59,11 @@ final class SessionReads {
     }
 
     private record Pinned(
-            Snapshot snapshot, long sinceNanos, Optional<ReadOptions.OwnWrite> awaited, Optional<AsOf> asOf) {}
+            Snapshot snapshot,
+            long sinceNanos,
+            Optional<ReadOptions.OwnWrite> awaited,
+            Optional<AsOf> asOf,
+            Duration maxStaleness) {}
 
     /** The settings that concern reads, parsed. */
     private record Wishes(
@@ -139,7 +143,9 @@ final class SessionReads {
     /** Runs some work as a further part of an earlier read. */
     <T> T again(Snapshot snapshot, long sinceNanos, Supplier<T> work) {
         Pinned before = pinned;
-        pinned = before != null ? before : new Pinned(snapshot, sinceNanos, ownWrite(), wishes().asOf);
+        pinned = before != null
+                ? before
+                : new Pinned(snapshot, sinceNanos, ownWrite(), wishes().asOf, wishes().maxStaleness);
         try {
             return work.get();
         } finally {
@@ -200,7 +206,7 @@ final class SessionReads {
         lastPosition = outcome.snapshot().position().value();
         mark = readsPast() ? mark : lastPosition;
         if (repeatable) {
-            pinned = new Pinned(outcome.snapshot(), began, ownWrite(), wishes().asOf);
+            pinned = new Pinned(outcome.snapshot(), began, ownWrite(), wishes().asOf, wishes().maxStaleness);
         }
         report(lastPosition);
         return outcome.get();
@@ -355,15 +361,23 @@ final class SessionReads {
         }
     }
 
+    private static PgException setTooLate(Pinned read, String setting) {
+        return new PgException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "this transaction reads at position %d, so %s must be set before its first query"
+                        .formatted(read.snapshot().position().value(), setting));
+    }
+
     private void checkStillValid(Pinned read) {
         checkAge(read.sinceNanos());
         Optional<AsOf> asOf = wishes().asOf;
         if (!asOf.equals(read.asOf())
                 && !asOf.equals(Optional.of(new AsOf.AtPosition(read.snapshot().position())))) {
-            throw new PgException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "this transaction reads at position %d, so %s must be set before its first query"
-                            .formatted(read.snapshot().position().value(), PastRules.AS_OF));
+            throw setTooLate(read, PastRules.AS_OF);
+        }
+        Duration allowed = wishes().maxStaleness;
+        if (!allowed.isZero() && (read.maxStaleness().isZero() || allowed.compareTo(read.maxStaleness()) < 0)) {
+            throw setTooLate(read, MAX_STALENESS);
         }
         if (!ownWrite().equals(read.awaited())
                 && !ownWrite().stream().allMatch(write -> write.isSurelyIn(read.snapshot()))) {

@@ -93,6 +93,15 @@ class ReadsTest {
     }
 
     @Test
+    void aLimitOfStalenessThatComesAfterABlocksFirstQueryIsNotIgnored() throws SQLException {
+        rows(live, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        rows(live, COUNT);
+        rows(live, "SET LOCAL tidewater.max_staleness = '1ms'");
+        assertThat(failure(live, COUNT)).isEqualTo("55000");
+        rows(live, "ROLLBACK");
+    }
+
+    @Test
     void aBlockThatOutlastsRetentionFailsEvenIfItsAnswerIsCached() throws Exception {
         try (var brief = new TestServer(dir.resolve("brief"), Map.of("tables.retention", "1s"));
                 Connection connection = brief.connect()) {
