@@ -92,6 +92,7 @@ class PastReadsTest {
     @Test
     void aTimeThatCameTwiceIsRefusedUntilItsFirstComingHasExpired() {
         create(1);
+        publish();
         commit("insert", 1);
         publish();
         var fall = new ClockFall(new Position(3), 3, 100);
