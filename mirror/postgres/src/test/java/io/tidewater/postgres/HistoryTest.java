@@ -86,6 +86,26 @@ class HistoryTest {
     }
 
     @Test
+    void oldEntriesDoNotShowAColumnThatTookAnothersNameDuringAFailover() throws Exception {
+        rig.sql("CREATE TABLE items (id int PRIMARY KEY, price int, cents int); INSERT INTO items VALUES (1, 5, 500)");
+        TestPostgres standby = standby(false);
+        rig.settled();
+        long history = rig.history();
+        rig.stopCapture();
+        primary.stop();
+        standby.promote();
+        rig.moveTo(standby);
+        rig.sql("ALTER TABLE items RENAME price TO dollars; ALTER TABLE items RENAME cents TO price");
+
+        rig.startCapture();
+
+        Eventually.until("the new copy is published", () -> rig.history() != history);
+        Snapshot now = rig.assertMirrored();
+        assertThatThrownBy(() -> FeedReplay.values(now, MirrorRig.table(now, "items")))
+                .hasMessageContaining("an entry at position");
+    }
+
+    @Test
     void aSwitchoverWithTheSlotNeedsNoCopy() throws Exception {
         TestPostgres standby = standby(true);
         var tables = rig.settled().tables();

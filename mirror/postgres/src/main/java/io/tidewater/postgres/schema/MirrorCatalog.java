@@ -449,7 +449,9 @@ public final class MirrorCatalog {
         switch (SchemaPlanner.plan(known, notice, circumstances, SourceZones.of(database))) {
             case SchemaPlan.Replace(String cause) -> {
                 var earlier = new Successions.Earlier(
-                        known, true, name -> Optional.ofNullable(notice.zoneOf(name, SourceZones.of(database))));
+                        known,
+                        Successions.Match.NUMBER,
+                        name -> Optional.ofNullable(notice.zoneOf(name, SourceZones.of(database))));
                 replace(earlier, now, empty, SchemaPlanner.textColumns(known, now), cause);
                 return Optional.empty();
             }
@@ -589,14 +591,19 @@ public final class MirrorCatalog {
     }
 
     public void copyAgain(MirroredTable table, String reason) {
-        replace(new Successions.Earlier(table, true), table.source(), false, table.textColumns(), reason);
+        replace(
+                new Successions.Earlier(table, Successions.Match.NUMBER),
+                table.source(),
+                false,
+                table.textColumns(),
+                reason);
     }
 
     public void holdAsText(MirroredTable table, UnfitValueException unfit) {
         Set<Integer> textColumns = new TreeSet<>(table.textColumns());
         textColumns.add(unfit.columnNumber());
         replace(
-                new Successions.Earlier(table, true),
+                new Successions.Earlier(table, Successions.Match.NUMBER),
                 table.source(),
                 false,
                 textColumns,

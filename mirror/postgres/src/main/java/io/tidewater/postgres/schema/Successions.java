@@ -23,13 +23,21 @@ import java.util.function.Function;
 
 /** Pairs each new copy with the table whose feed it goes on with, and their columns with each other. */
 final class Successions {
+    /** What shows a column of the new copy to be one of the earlier table. */
+    enum Match {
+        NUMBER,
+        /** A dump numbers them anew. */
+        NAME,
+        /** After a failover a name may have moved, and after a restore a number may have been given again. */
+        NUMBER_AND_NAME
+    }
+
     /**
-     * @param sameHistory whether a column's number still means the same column. After a restore only its name does.
      * @param zones by a column's name, the time zone that its change of type went by
      */
-    record Earlier(MirroredTable table, boolean sameHistory, Function<String, Optional<ZoneId>> zones) {
-        Earlier(MirroredTable table, boolean sameHistory) {
-            this(table, sameHistory, _ -> Optional.empty());
+    record Earlier(MirroredTable table, Match match, Function<String, Optional<ZoneId>> zones) {
+        Earlier(MirroredTable table, Match match) {
+            this(table, match, _ -> Optional.empty());
         }
 
         /** The new copy, which knows the labels that old entries show. */
@@ -78,9 +86,8 @@ final class Successions {
 
         private Optional<Column> find(Column column) {
             return table.schema().sourceColumns().stream()
-                    .filter(old -> sameHistory
-                            ? Column.place(old.id()) == column.id()
-                            : old.name().equals(column.name()))
+                    .filter(old -> match == Match.NAME || Column.place(old.id()) == column.id())
+                    .filter(old -> match == Match.NUMBER || old.name().equals(column.name()))
                     .findFirst();
         }
     }
@@ -111,10 +118,12 @@ final class Successions {
 
     void await(Collection<MirroredTable> dropped, boolean sameHistory) {
         for (MirroredTable table : dropped) {
-            byFirstId.put(Grants.firstId(table.schema()), new Earlier(table, sameHistory));
+            byFirstId.put(
+                    Grants.firstId(table.schema()),
+                    new Earlier(table, sameHistory ? Match.NUMBER : Match.NUMBER_AND_NAME));
             // In the same history a namesake is another table. And it may be open to more readers.
             if (!sameHistory && Grants.restriction(table.schema()).isEmpty()) {
-                byName.put(table.source().toString(), new Earlier(table, false));
+                byName.put(table.source().toString(), new Earlier(table, Match.NAME));
             }
         }
     }
