@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Transactions that PostgreSQL streams take turns with small ones, amid savepoints, DDL, holds, copies and restarts. At
- * every commit, each table that the mirror serves must be as PostgreSQL had it then. The audit samples no rows, and a
+ * its commits, each table that the mirror serves must be as PostgreSQL had it then. The audit samples no rows, and a
  * repair fails the test. {@code -Dtidewater.seeds=N -Dtidewater.first_seed=M} tries other histories.
  */
 @Slow
@@ -42,6 +42,8 @@ class SeededTransactionsTest extends OnEachVersion {
     private final List<Moment> moments = new ArrayList<>();
     private Random random;
     private RandomWork work;
+    private int commitsPerMoment = 1;
+    private int commits;
 
     // Either has a transaction read again, which would hide any fault in how its streamed rows are used.
     private boolean hasRollbacks;
@@ -66,6 +68,7 @@ class SeededTransactionsTest extends OnEachVersion {
         rig.set("source.max_table_wait", "1500ms");
         rig.sql("ALTER DATABASE %s SET logical_decoding_work_mem = '64MB'"
                 .formatted(rig.query("SELECT current_database()").getFirst()));
+        commitsPerMoment = 5; // Each reads up to 200 MB.
         run(seed, 1, 6000, 1500);
     }
 
@@ -74,6 +77,7 @@ class SeededTransactionsTest extends OnEachVersion {
         rig.set("source.audit_interval", "1h");
         rig.set("source.tables", "public.*");
         rig.sql("CREATE SCHEMA staging; CREATE TABLE first (id int)");
+        rig.expectRepairs(); // They are counted last, so that a failure shows the wrong rows.
         rig.start();
         try {
             for (int round = 0; round < rounds; round++) {
@@ -117,9 +121,11 @@ class SeededTransactionsTest extends OnEachVersion {
         assertSettles();
         note("probes");
         work.probes().forEach(rig::sql);
+        moments.add(now());
         assertSettles();
         assertThat(rig.history()).as("no new copy of everything").isEqualTo(slot);
         moments.forEach(moment -> assertMatches(rig.at(moment.endOfLog()), moment));
+        assertThat(rig.report().gauge("audit_repairs_total").orElse(0)).as("repairs").isZero();
     }
 
     private void step(Session large, Session small) {
@@ -261,9 +267,11 @@ class SeededTransactionsTest extends OnEachVersion {
         void commit(String last) {
             savepoints = 0;
             attempt(last + "; COMMIT");
-            rig.sql("SET lock_timeout = '2ms'");
-            moments.add(now());
-            rig.sql("RESET lock_timeout");
+            if (++commits % commitsPerMoment == 0) {
+                rig.sql("SET lock_timeout = '2ms'");
+                moments.add(now());
+                rig.sql("RESET lock_timeout");
+            }
         }
 
         private void rollBack() {
