@@ -12,7 +12,8 @@
 **Fix.** `StreamDoubts` uses streamed rows only if nothing points to a rollback. The marks, savepoints and cuts of chunks that followed rollbacks are gone.
 
 "No abort was reported" is not enough, since the sender reports none for a subtransaction that it had spilled. One value of 10 MB does that. So the causes are ruled out by themselves:
-the first by any notice about a table since the transaction's first change, and the second by the `xmax` that a failed delete leaves in the catalogs that decide what is sent.
+the first by a block whose last change lies before DDL that has been committed, and the second by the `xmax` that a failed delete leaves in the catalogs that decide what is sent.
+At first any DDL during the transaction counted. One `CREATE TABLE` beside an insert of 5M rows then made other commits 46 s stale in place of 7 s, in a single run on five cores.
 
 Before 15.13, 16.9 and 17.5, the sender does not clear its caches after such a block, so by our reading other transactions could lose rows too. Nothing is streamed on those releases.
 
@@ -23,6 +24,6 @@ Before 15.13, 16.9 and 17.5, the sender does not clear its caches after such a b
 
 **Tests.** Each case of `StreamedRollbacksTest` fails on 0.5.0, and `SeededTransactionsTest` finds both faults there.
 
-**Cost.** A large transaction is read twice if it rolls back anything that was streamed, or is open across DDL or a restart of capture. Later commits wait for the second reading.
+**Cost.** A large transaction is read twice if it rolls back anything that was streamed, or writes nothing more after capture has restarted or described a table. Later commits wait for the second reading.
 
 **What remains.** The `xmax` is gone if someone drops the table between that transaction's commit and capture's look. The positions before the drop could then lack its rows, if the rollback also went unreported.

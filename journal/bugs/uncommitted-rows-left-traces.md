@@ -13,8 +13,8 @@
 **Fix.** `MirrorWriter.Early` writes to its chunks alone. The commit asks the whole question again, and `MirrorWriter` notes every table that has changes waiting, where callers had to tell it before. If the answer is no, the transaction is read again whole.
 An index that 0.5.0 left on disk is discarded.
 
-Reading again was a resume, which loses held tables and describes every table anew. Under [the rule for rollbacks](stream-skips-rows-after-a-rollback.md) that would have doomed each other open transaction, and so on without end. Now only the slot's reader starts again.
+Reading again was a resume, which loses held tables and some copies, and [the rule for rollbacks](stream-skips-rows-after-a-rollback.md) makes it commoner. Now only the slot's reader starts again.
 
-**Tests.** Each case of `UncommittedRowsTest` fails on 0.5.0, on PostgreSQL 15 and 18. `SeededTransactionsTest` draws such histories. `JournaledMapTest` has the old index.
+**Tests.** Each case of `UncommittedRowsTest` fails on 0.5.0, on PostgreSQL 15 and 18. `SeededTransactionsTest` draws such histories, and failed on 0.5.0 in 9 runs of 12. `JournaledMapTest` has the old index.
 
 **Cost.** One insertion into a small hash set for each row of a small transaction.

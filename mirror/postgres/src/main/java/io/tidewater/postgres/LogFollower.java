@@ -330,8 +330,8 @@ final class LogFollower implements AutoCloseable {
                 throw new ResumeRequest(String.valueOf(e.getMessage()));
             }
             LOG.info("Later commits wait: {}", e.getMessage());
+            slot.readAgain(lastCommit, commit.end(), streamed.messagesOf(id));
             streamed.abortAll();
-            slot.readAgain(lastCommit, commit.end());
         }
     }
 

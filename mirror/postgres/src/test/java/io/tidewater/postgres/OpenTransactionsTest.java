@@ -68,7 +68,7 @@ class OpenTransactionsTest extends OnEachVersion {
             session.stream(insert("t", 1, 2000), "TRUNCATE t", insert("t", 1, 3000));
             session.stream("ALTER TABLE t RENAME v TO w; SAVEPOINT a; SAVEPOINT b", "UPDATE t SET w = 'no'");
             session.stream("RELEASE b; ALTER TABLE t ADD n int DEFAULT 7", "UPDATE t SET n = id WHERE id > 500");
-            rig.sql(insert("bag", 1, 3000));
+            rig.sql("ALTER TABLE bag ADD n int", insert("bag", 1, 3000));
             session.stream("CREATE TABLE fresh (id int PRIMARY KEY, v text)", insert("fresh", 1, 3000));
             session.run("COMMIT");
         }

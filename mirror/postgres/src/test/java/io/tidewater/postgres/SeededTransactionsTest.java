@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * repair fails the test. {@code -Dtidewater.seeds=N -Dtidewater.first_seed=M} tries other histories.
  */
 @Slow
+@Timeout(600)
 class SeededTransactionsTest extends OnEachVersion {
     private static final int STEPS_PER_ROUND = 30;
     private static final Pattern PADDING = Pattern.compile("x+");
@@ -125,7 +127,9 @@ class SeededTransactionsTest extends OnEachVersion {
         assertSettles();
         assertThat(rig.history()).as("no new copy of everything").isEqualTo(slot);
         moments.forEach(moment -> assertMatches(rig.at(moment.endOfLog()), moment));
-        assertThat(rig.report().gauge("audit_repairs_total").orElse(0)).as("repairs").isZero();
+        assertThat(rig.report().gauge("audit_repairs_total").orElse(0))
+                .as("repairs")
+                .isZero();
     }
 
     private void step(Session large, Session small) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.testkit.Slow;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,20 @@ class StreamedRollbacksTest extends OnEachVersion {
             session.run(NOTES, "ROLLBACK TO batch; INSERT INTO %s VALUES (1), (2); COMMIT".formatted(table));
         }
         assertThat(rig.contents().get(table)).containsExactly("1", "2");
+    }
+
+    @Test
+    void aTransactionThatIsWorthACatchUpIsReadAgainByOne() throws Exception {
+        rig.stopCapture();
+        rig.set("source.catch_up_backlog", "20MB");
+        rig.startCapture();
+        rig.settled();
+        try (var session = new OpenSession(rig)) {
+            session.stream("SAVEPOINT batch; INSERT INTO plain SELECT generate_series(1, 30000)");
+            session.run("ROLLBACK TO batch; INSERT INTO plain VALUES (1), (2); COMMIT");
+        }
+        assertThat(rig.contents().get("plain")).containsExactly("1", "2");
+        assertThat(rig.report().gauge("catch_ups_total").orElseThrow()).isPositive();
     }
 
     @ParameterizedTest

@@ -58,12 +58,20 @@ public final class StreamDoubts {
         };
     }
 
+    /**
+     * The sender queues each commit of DDL as a change of every open transaction, and a block is all that is queued. So one
+     * that ends before such a commit may have been cut short by a rollback.
+     */
+    void blockEnded(StreamedTransaction transaction, long lastChange) {
+        if (lastChange < lastDdl) {
+            transaction.giveUp("PostgreSQL may have missed another transaction's DDL while streaming it");
+        }
+    }
+
     /** Why the transaction must be read again, if it must. It changes nothing. */
     Optional<String> about(StreamedTransaction transaction) {
         if (transaction.givenUp().isPresent()) {
             return transaction.givenUp();
-        } else if (transaction.firstChange() <= lastDdl) {
-            return Optional.of("tables were changed or described while it was open");
         } else if (keepsAbortedWork(transaction)) {
             return Optional.of("PostgreSQL did not report a rollback to a savepoint");
         } else if (mayHaveUndoneDdl(transaction)) {

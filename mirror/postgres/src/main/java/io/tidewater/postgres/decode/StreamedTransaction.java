@@ -32,7 +32,7 @@ final class StreamedTransaction implements AutoCloseable {
     private final String noticePrefix;
     private final Message message = new Message();
     private final BitSet subtransactions = new BitSet();
-    private long firstChange;
+    private long messages;
     private long events;
     private long noticeBytes;
 
@@ -48,6 +48,7 @@ final class StreamedTransaction implements AutoCloseable {
     }
 
     void take(byte[] bytes, int offset) {
+        messages++;
         char type = message.of(bytes, offset).readByte();
         if (givenUp.isPresent() || type == 'Y' || type == 'O') {
             return;
@@ -96,14 +97,8 @@ final class StreamedTransaction implements AutoCloseable {
         }
     }
 
-    /** Takes the place in the log of each of its messages, or zero if one has none. */
-    void reached(long place) {
-        firstChange = firstChange == 0 ? place : firstChange;
-    }
-
-    /** The place of its first change, or zero if that is unknown. */
-    long firstChange() {
-        return firstChange;
+    long messages() {
+        return messages;
     }
 
     /** Whether nothing in it concerns the mirror. */

@@ -66,7 +66,10 @@ public final class StreamedTransactions implements AutoCloseable {
     public boolean take(Message message, byte[] bytes, int offset) {
         switch (message.of(bytes, offset).readByte()) {
             case 'S' -> inBlock = open.computeIfAbsent(message.readInt(), this::begin);
-            case 'E' -> inBlock = null;
+            case 'E' -> {
+                doubts.blockEnded(requireNonNull(inBlock), Message.placeOfStreamed(bytes));
+                inBlock = null;
+            }
             case 'A' -> abort(message.readInt(), message.readInt());
             case MessageQueue.STREAMS_LOST -> abortAll();
             default -> {
@@ -76,10 +79,12 @@ public final class StreamedTransactions implements AutoCloseable {
                 inBlock.take(bytes, offset);
             }
         }
-        if (inBlock != null) {
-            inBlock.reached(Message.placeOfStreamed(bytes));
-        }
         return true;
+    }
+
+    /** How many an open transaction has brought. */
+    public long messagesOf(int id) {
+        return requireNonNull(open.get(id)).messages();
     }
 
     /** They will come again from their start. */

@@ -63,8 +63,11 @@ final class LaneReader implements AutoCloseable {
         OTHER_SERVER
     }
 
-    /** @param stretchBytes their usual size, which is also the backlog that is worth a catch-up */
-    record Options(int lanes, boolean binary, long stretchBytes) {}
+    /**
+     * @param stretchBytes their usual size, which is also the backlog that is worth a catch-up
+     * @param largeCommit the end of a commit that is worth one too, or zero
+     */
+    record Options(int lanes, boolean binary, long stretchBytes, long largeCommit) {}
 
     private final Environment environment;
     private final SourceDatabase database;
@@ -182,7 +185,7 @@ final class LaneReader implements AutoCloseable {
             throw new ResumeRequest("the replication slot has moved past commits that were not read");
         }
         // A transaction that the stream left unfinished is read however little log follows it.
-        boolean owed = queue.openMessages() > 0;
+        boolean owed = queue.openMessages() > 0 || from < options.largeCommit();
         inUse = lanes;
         Future<Ending> planning = threads.submit(() -> {
             try (SourceConnection primary = links.connect()) {

@@ -12,7 +12,7 @@ public final class Message {
     private byte[] bytes = {};
     private int at;
 
-    /** The place in the log by which the live stream heads a message. It is zero if more is sent for the same place. */
+    /** The place in the log by which the live stream heads a message. */
     public static long placeOfStreamed(byte[] array) {
         return Buffer.longAt(array, 1);
     }

@@ -69,6 +69,10 @@ public final class SlotReader implements AutoCloseable {
     private volatile SourceConnections links;
     private boolean binary;
     private boolean isSound;
+
+    /** The stream would go through all of a large transaction's log, only to give way to a catch-up. */
+    private boolean beginsWithCatchUp;
+
     private final long catchUpBytes;
     private final MessageQueue queue;
     private final AtomicLong confirmed = new AtomicLong();
@@ -113,8 +117,10 @@ public final class SlotReader implements AutoCloseable {
     /**
      * Drops what the queue holds, and brings the commits after one place again, whole up to another. Only for the thread
      * that polls the queue, at the end of a run.
+     *
+     * @param messages how many the transaction that ends there is known to have
      */
-    public void readAgain(long endOfCommit, long unstreamedThrough) {
+    public void readAgain(long endOfCommit, long unstreamedThrough, long messages) {
         stopReceiver();
         try {
             receiver.join();
@@ -123,6 +129,7 @@ public final class SlotReader implements AutoCloseable {
         }
         queue.rewind(endOfCommit);
         streamAfter = Math.max(streamAfter, unstreamedThrough);
+        beginsWithCatchUp = messages * LOG_BYTES_PER_MESSAGE > catchUpBytes;
         restartReceiver();
     }
 
@@ -177,7 +184,10 @@ public final class SlotReader implements AutoCloseable {
             isSound = MinorRelease.of(control).streamsAndSkipsSoundly();
             var intake = new Intake(config, database, queue, encoding);
             while (true) {
-                Optional<LiveStream> opened = isFarBehind(control) ? catchUp(control, intake) : Optional.empty();
+                Optional<LiveStream> opened = (beginsWithCatchUp && lanes(control) > 0) || isFarBehind(control)
+                        ? catchUp(control, intake)
+                        : Optional.empty();
+                beginsWithCatchUp = false;
                 try (LiveStream stream = opened.isPresent() ? opened.get() : open(control, queue.lastCommit())) {
                     readLive(stream, control, intake);
                 }
@@ -329,7 +339,8 @@ public final class SlotReader implements AutoCloseable {
     private Optional<LiveStream> catchUp(SourceConnection control, Intake intake) throws InterruptedException {
         catchUps.increment();
         SlotState.findUnused(control);
-        var options = new LaneReader.Options(Math.max(1, lanes(control)), binary, catchUpBytes);
+        var options = new LaneReader.Options(
+                Math.max(1, lanes(control)), binary, catchUpBytes, beginsWithCatchUp ? streamAfter : 0);
         try (var handOver = new HandOver(from -> open(control, from));
                 var backlog =
                         new LaneReader(database, options, intake, queue, confirmed::get, standbyStretches, handOver)) {
