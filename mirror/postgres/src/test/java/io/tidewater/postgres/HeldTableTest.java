@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(180)
 @Slow
 class HeldTableTest {
+    private static final String COMPARISON_BEGINS =
+            "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query ~ '^CREATE_REPLICATION_SLOT \\S+_verify'";
+
     private static TestPostgres postgres;
     private MirrorRig rig;
     private CompletableFuture<Void> reads;
@@ -213,20 +216,18 @@ class HeldTableTest {
         rig.stopCaptureButKeepItsDisk();
         rig.unpublished("INSERT INTO moods VALUES (4, 'sad')");
         rig.sql("VACUUM FULL t1, moods");
-        String beginning =
-                "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query ~ '^CREATE_REPLICATION_SLOT \\S+_verify'";
         try (Connection writer = rig.connect()) {
             writer.createStatement().execute("BEGIN; SELECT pg_current_xact_id()");
             reads = rig.holdReadsOfRows();
             rig.startCapture();
             Eventually.until("the comparison waits", () -> {
                 rig.tick();
-                return !rig.query(beginning).isEmpty();
+                return !rig.query(COMPARISON_BEGINS).isEmpty();
             });
             rig.sql("DROP TABLE t0");
             rig.awaitProblem("Holding public.t");
             writer.createStatement().execute("COMMIT");
-            Eventually.until("it has begun", () -> rig.query(beginning).isEmpty());
+            Eventually.until("it has begun", () -> rig.query(COMPARISON_BEGINS).isEmpty());
             writer.createStatement().execute("BEGIN; SELECT pg_current_xact_id()");
 
             reads.complete(null);
@@ -236,6 +237,24 @@ class HeldTableTest {
                     () -> rig.report().gauge("audit_repairs_total").orElse(0) == 1);
         }
         rig.assertMirrored();
+    }
+
+    @Test
+    void aPartitionThatComesWhileAComparisonWaitsIsNoDifference() throws SQLException {
+        reads = new CompletableFuture<>();
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "t").id();
+        try (var writer = new OpenSession(rig)) {
+            writer.run("SELECT pg_current_xact_id()");
+            rig.sql("VACUUM FULL t1");
+            Eventually.until("the comparison waits", () -> {
+                rig.tick();
+                return !rig.query(COMPARISON_BEGINS).isEmpty();
+            });
+            rig.sql("CREATE TABLE t4 PARTITION OF t DEFAULT", "INSERT INTO t VALUES (40, 0)");
+            writer.run("COMMIT");
+        }
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }
 
     /** Returns the table's id. */

@@ -217,8 +217,18 @@ public final class SourceDigests implements AutoCloseable {
         return Leaf.of(link, table.leaves()).stream().collect(Collectors.toMap(Leaf::oid, Leaf::file));
     }
 
-    /** Of one table, over one further connection. Once the snapshot's own is closed, it fails at the next piece. */
+    /**
+     * Of one table, over one further connection. Once the snapshot's own is closed, it fails at the next piece.
+     *
+     * @throws TableChanged if it has other partitions at the snapshot
+     */
     public RowDigest digest(MirroredTable table) {
+        if (SourceTable.describe(link, table.source().oid())
+                .filter(now -> !Set.copyOf(now.leaves())
+                        .equals(Set.copyOf(table.source().leaves())))
+                .isPresent()) {
+            throw new TableChanged();
+        }
         try (var readers = new CopyReaders(database, 1)) {
             return digest(readers, table);
         }
