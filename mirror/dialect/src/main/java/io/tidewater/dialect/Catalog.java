@@ -47,6 +47,11 @@ public interface Catalog {
         return Actor.SESSION;
     }
 
+    /** Whether the session has inherited the values that the source gives to the application's own settings. */
+    default boolean inheritsCustomSettings() {
+        return true;
+    }
+
     /** Whether what such a function reads needs the session's grants, if its call does. Nothing here grants a function. */
     default boolean needsGrantsInDefiners() {
         return false;

@@ -24,6 +24,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -301,9 +302,13 @@ final class CallAnalyzer {
         return call;
     }
 
-    /** A view, a function or a policy means the source's value, which a third argument says. */
+    /** A view, a function or a policy means the source's value. Where the session's may be another, a third argument says so. */
     private List<Expr> withAsker(List<Expr> texts) {
-        return expressions.analysis.views.isInside() || expressions.analysis.bodies.isInside()
+        Analysis analysis = expressions.analysis;
+        boolean isTheSame = texts.getFirst().constant() instanceof String name
+                && SessionSettings.isCustom(name)
+                && analysis.catalog.inheritsCustomSettings();
+        return !isTheSame && (analysis.views.isInside() || analysis.bodies.isInside())
                 ? List.of(texts.getFirst(), texts.size() > 1 ? texts.get(1) : Expr.text("f"), Expr.text("t"))
                 : texts;
     }

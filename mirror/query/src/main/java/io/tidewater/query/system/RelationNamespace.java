@@ -187,6 +187,11 @@ public final class RelationNamespace {
             return !rights.grants().asSource();
         }
 
+        @Override
+        public boolean inheritsCustomSettings() {
+            return rights.role().isPresent();
+        }
+
         private SourceGuard guard() {
             return new SourceGuard(namespace, rights);
         }
