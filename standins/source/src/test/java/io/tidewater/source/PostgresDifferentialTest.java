@@ -185,6 +185,7 @@ class PostgresDifferentialTest {
             ALTER TABLE u DROP id | primary key
             BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM u | serializable
             VACUUM | VACUUM
+            BEGIN; SET search_path = staging; SELECT current_schema() | search_path
             BEGIN; SET search_path = staging; DROP TABLE IF EXISTS u | search_path
             BEGIN; SET search_path = staging; TRUNCATE public.u, u | search_path
             BEGIN; PREPARE d AS DELETE FROM u; SET search_path = "Public"; EXECUTE d | search_path

@@ -1,8 +1,11 @@
 package io.tidewater.pgwire.server;
 
+import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.settings.SettingValues;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
@@ -99,7 +102,7 @@ public final class DriverQueries {
         }
         return switch (name + "/" + arguments.size()) {
             case "version/0" -> of(name, PgType.TEXT, () -> version(client));
-            case "current_schema/0" -> of(name, PgType.NAME, () -> "public");
+            case "current_schema/0" -> of(name, PgType.NAME, this::currentSchema);
             case "current_database/0", "current_catalog/0" -> of(name, PgType.NAME, client::database);
             case "current_user/0", "session_user/0" -> of(name, PgType.NAME, client::user);
             case "pg_backend_pid/0" -> of(name, PgType.INT4, () -> Integer.toString(client.processId()));
@@ -112,6 +115,14 @@ public final class DriverQueries {
             case "set_config/3" -> setConfig(arguments.getFirst().text(), arguments.get(1), arguments.getLast());
             default -> Optional.empty();
         };
+    }
+
+    private String currentSchema() {
+        String path = client.settings().get("search_path");
+        if (!SettingValues.parseNames(path, NameRules.UTF8).contains("public")) {
+            throw PgException.unsupported("current_schema under the search_path " + path);
+        }
+        return "public";
     }
 
     private Optional<Item> setConfig(String setting, Token value, Token local) {
