@@ -366,6 +366,11 @@ public final class CompanionSession implements AutoCloseable {
         lease.endTransaction(commit);
     }
 
+    /** Runs the checks that wait for the commit, so that this cannot fail over them. */
+    public void checkDeferred(Runnable checkWanted) {
+        lease.checkDeferred(checkWanted);
+    }
+
     /** Commits if a step succeeds, and throws only if that has not. Then the transaction is still to be rolled back. */
     public void commitAfter(Runnable decision) {
         lease.commitAfter(decision);

@@ -196,10 +196,22 @@ final class Lease {
         }
     }
 
+    void checkDeferred(Runnable checkWanted) {
+        if (writing) {
+            unlessLost(link -> {
+                link.checkWith(checkWanted);
+                try {
+                    link.run("SET CONSTRAINTS ALL IMMEDIATE");
+                } finally {
+                    link.checkWith(() -> {});
+                }
+            });
+        }
+    }
+
     /** Should the companion end after the decision, the session's next use of a temporary table tells it so. */
     void commitAfter(Runnable decision) {
         if (writing) {
-            unlessLost(link -> link.run("SET CONSTRAINTS ALL IMMEDIATE"));
             unlessLost(link -> {
                 // PostgreSQL checks these only as it commits.
                 if (emptiesAtCommit

@@ -5,6 +5,7 @@ import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One connection's state in a {@link Backend}. All calls but {@link #cancel} come from the connection's
@@ -62,6 +63,11 @@ public interface Session extends AutoCloseable {
 
     /** Called just before a transaction's first statement runs, when its isolation can no longer change. */
     void begin(TransactionMode.Isolation isolation);
+
+    /** What may take long before {@link #commit}. It can be cancelled as a statement can, and if it throws, a rollback follows. */
+    default Optional<Runnable> workBeforeCommit() {
+        return Optional.empty();
+    }
 
     /** Ends the transaction even if it throws: no rollback follows. */
     void commit();

@@ -32,7 +32,7 @@ final class Transaction {
     private static final Result.Done COMMITTED = Result.Done.of("COMMIT");
     private static final Result.Done ROLLED_BACK = Result.Done.of("ROLLBACK");
 
-    private final Client client;
+    private final ConnectedClient client;
     private final Session session;
     private final StatementNamespace names;
     private final MemoryBudget.Account memory;
@@ -47,7 +47,7 @@ final class Transaction {
     private boolean sharesMessage;
     private boolean sessionBegun;
 
-    Transaction(Client client, Session session, StatementNamespace names, MemoryBudget.Account memory) {
+    Transaction(ConnectedClient client, Session session, StatementNamespace names, MemoryBudget.Account memory) {
         this.client = client;
         this.session = session;
         this.names = names;
@@ -203,8 +203,23 @@ final class Transaction {
         if (sessionBegun) {
             sessionBegun = false;
             if (commit) {
+                session.workBeforeCommit().ifPresent(this::runOrRollBack);
                 session.commit();
             } else {
+                session.rollback();
+            }
+        }
+    }
+
+    private void runOrRollBack(Runnable work) {
+        boolean done = false;
+        client.startStatement(session);
+        try {
+            work.run();
+            done = true;
+        } finally {
+            client.endStatement();
+            if (!done) {
                 session.rollback();
             }
         }

@@ -143,6 +143,10 @@ final class Cursors {
         return open.containsKey(name);
     }
 
+    boolean isEmpty() {
+        return open.isEmpty();
+    }
+
     Result declare(Command.Declare declare, Supplier<CursorRows> query) {
         if (!declare.withHold() && !client.inTransactionBlock()) {
             throw new PgException(
@@ -198,6 +202,9 @@ final class Cursors {
             return Result.Done.of("CLOSE CURSOR ALL");
         } else if (client.hasPortal(name)) {
             client.closePortals(name::equals);
+            if (client.hasPortal(name)) {
+                throw new PgException(SqlState.INVALID_CURSOR_STATE, "cannot drop active portal \"" + name + "\"");
+            }
         } else {
             closeIf(find(name)::equals);
         }

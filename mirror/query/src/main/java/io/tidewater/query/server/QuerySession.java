@@ -22,6 +22,7 @@ import io.tidewater.query.server.SessionStatement.Kind;
 import io.tidewater.query.view.ViewCommand;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -255,12 +256,21 @@ final class QuerySession implements Session {
         companion.dropTemporaryTables();
     }
 
-    /** Each part first does all that can fail. Then one step decides: that of the views if they change, since they last. */
+    @Override
+    public Optional<Runnable> workBeforeCommit() {
+        return cursors.isEmpty() && !companion.hasTemporaryTables()
+                ? Optional.empty()
+                : Optional.of(() -> {
+                    cursors.prepareCommit();
+                    companion.checkDeferred(reads::checkWanted);
+                });
+    }
+
+    /** One step decides: that of the views if they change, since they last. */
     @Override
     public void commit() {
         boolean committed = false;
         try {
-            cursors.prepareCommit();
             if (views.haveChanged()) {
                 companion.commitAfter(views::commit);
             } else {
