@@ -5,6 +5,7 @@ import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Sets;
 import io.tidewater.base.Json;
 import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.Excerpt;
@@ -18,6 +19,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -70,6 +72,7 @@ final class Setup {
             values.put("transaction_read_only", "on");
         }
         values.put("mirror.settings", Json.text(shown));
+        values.put("mirror.unknown", Json.text(List.copyOf(Sets.difference(settings.names(), shown.keySet()))));
         asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
         return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
                         .formatted(

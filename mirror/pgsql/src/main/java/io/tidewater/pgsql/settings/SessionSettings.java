@@ -208,9 +208,16 @@ public final class SessionSettings {
     }
 
     private boolean isStandIn(Convention convention, State at) {
-        return provisional
-                && !at.given.containsKey(key(convention.setting()))
-                && startup.keySet().stream().noneMatch(name -> Ascii.equalsIgnoreCase(name, convention.setting()));
+        return provisional && !at.given.containsKey(key(convention.setting())) && !isOfStartup(convention.setting());
+    }
+
+    private boolean isOfStartup(String name) {
+        return startup.keySet().stream().anyMatch(given -> Ascii.equalsIgnoreCase(given, name));
+    }
+
+    /** Whether the client has chosen its value. */
+    public boolean isGiven(String name) {
+        return custom.given().containsKey(key(name)) || state.given.containsKey(key(name)) || isOfStartup(name);
     }
 
     /** The mode of a transaction that began under these values. An isolation that is not known keeps its snapshot. */
@@ -294,9 +301,7 @@ public final class SessionSettings {
                         : unknown(name));
         if (value.equals(Convention.UNKNOWN) && Convention.of(key).isPresent()) {
             throw Convention.of(key).orElseThrow().refusal(value);
-        } else if (unknownDefaults.contains(key)
-                && !state.given.containsKey(key)
-                && !custom.given().containsKey(key)) {
+        } else if (unknownDefaults.contains(key) && !isGiven(key)) {
             throw PgException.unsupported("reading the source's %s, which is unknown here,".formatted(key))
                     .withHint("SET it.");
         }

@@ -59,6 +59,13 @@ final class DefaultSettings implements Fact {
               WHERE lower(f.name COLLATE "C") = lower(s.name COLLATE "C") AND applied ORDER BY seqno DESC LIMIT 1), boot_val, 'Default')
             FROM pg_settings s WHERE lower(s.name COLLATE "C") %s""".formatted(AMONG_NAMES);
 
+    /** The application's own, which no other view lists. A long value may be a key that is kept out of the database, so it stays there. */
+    private static final String CUSTOM_OF_FILES = """
+            SELECT lower(name COLLATE "C"), CASE WHEN setting COLLATE "C" ~ '^[ -~]{0,7}$' THEN setting ELSE '%s' END
+            FROM pg_file_settings WHERE applied AND name COLLATE "C" ~* '^(?!tidewater[.])[!-~]+[.][!-~]+$'
+              AND lower(name COLLATE "C") NOT IN (SELECT lower(name COLLATE "C") FROM pg_settings)
+            ORDER BY seqno DESC""".formatted(Convention.UNKNOWN);
+
     private record Assignment(String role, String name, String value) {}
 
     /** All that the defaults change with. */
@@ -143,6 +150,8 @@ final class DefaultSettings implements Fact {
         if (version.readsFiles()) {
             link.query(OF_FILES, row -> Map.entry(row.getString(1), row.getString(2)))
                     .forEach(setting -> server.put(setting.getKey(), setting.getValue()));
+            link.query(CUSTOM_OF_FILES, row -> Map.entry(row.getString(1), row.getString(2)))
+                    .forEach(setting -> server.putIfAbsent(setting.getKey(), setting.getValue()));
         }
         return server;
     }

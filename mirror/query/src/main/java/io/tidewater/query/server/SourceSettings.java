@@ -33,9 +33,10 @@ record SourceSettings(SessionSettings session, Rights rights, SearchPath path, S
     String known(String name, boolean missingOk) {
         String key = Ascii.toLowerCase(name);
         // A user without a role at the source is not shown the database's settings, which may hold secrets.
-        String ofDatabase = rights.role().isEmpty()
+        String ofDatabase = !rights.grants().owner()
+                        && rights.role().isEmpty()
                         && SessionSettings.isCustom(key)
-                        && session.find(key).isEmpty()
+                        && !session.isGiven(key)
                 ? rights.access().settingsOfDatabase().get(key)
                 : null;
         if (SessionSettings.UNREADABLE.equals(ofDatabase)) {

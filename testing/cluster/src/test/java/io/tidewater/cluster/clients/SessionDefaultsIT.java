@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -53,6 +54,27 @@ class SessionDefaultsIT {
                         .containsExactly("P1D|0");
 
                 assertUpVouchesForNoExclusionWithoutTheDatabase(cluster, postgres);
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(
+            value = "A setting that only the server's files have reads as null, unless capture may read those",
+            failsWith = "app.closed")
+    void aSettingOfFilesThatCaptureCannotReadIsNotTakenForMissing(@TempDir Path dir) throws Exception {
+        try (var postgres = TestPostgres.start(15, "app.closed = 'on'");
+                Connection source = postgres.connect("postgres")) {
+            update(
+                    source,
+                    "CREATE TABLE t (id int PRIMARY KEY); CREATE VIEW closed AS SELECT current_setting('app.closed', true)");
+            // A superuser then sees as much of them as another role does.
+            update(
+                    source,
+                    "SET allow_system_table_mods = on; CREATE OR REPLACE VIEW pg_catalog.pg_file_settings AS SELECT * FROM pg_show_all_file_settings() WHERE false");
+            try (var cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+                    Connection live = cluster.mirror("live")) {
+                assertThat(rows(live, "TABLE closed")).as("app.closed").containsExactly("on");
             }
         }
     }

@@ -72,7 +72,11 @@ class SessionsIT {
 
     @BeforeAll
     static void up() throws SQLException {
-        postgres = TestPostgres.start(Integer.getInteger("sessions.postgres", 15), "jit = off");
+        postgres = TestPostgres.start(
+                Integer.getInteger("sessions.postgres", 15),
+                "jit = off",
+                "app.stage = 'prod'",
+                "app.key = 'kept out of the database'");
         try (Connection source = postgres.connect(MIRRORED)) {
             for (String statement : lines("schema.sql").toList()) {
                 Corpus.execute(source, statement);
@@ -231,6 +235,19 @@ class SessionsIT {
             assertThat(both.mirror.take(query)).isEqualTo(both.source.take(query));
             assertThat(both.mirror.take("SET app.closed = '%s'".formatted("0".repeat(20_000_000))))
                     .contains("error 54000");
+        }
+    }
+
+    @Test
+    void aTimeOutEndsTheDeferredChecksOfACommit() throws IOException {
+        try (Both both = Both.as(OWNER, MIRRORED)) {
+            both.mirror.take("""
+                    CREATE TEMP TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 100000);
+                    CREATE TEMP TABLE child AS SELECT generate_series(1, 50000) AS id;
+                    ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent DEFERRABLE INITIALLY DEFERRED""");
+            both.mirror.take("BEGIN; DELETE FROM parent WHERE id > 50000; SET LOCAL statement_timeout = 100");
+            assertThat(both.mirror.take("COMMIT")).containsExactly("error 57014", "status I");
+            assertThat(both.mirror.take("SELECT count(*) FROM parent")).contains("row [100000]");
         }
     }
 
