@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Ascii;
 import io.tidewater.companion.Asker;
 import io.tidewater.companion.schema.Blueprint;
 import io.tidewater.companion.schema.Excerpt;
@@ -121,6 +122,8 @@ final class CompanionAsker implements Asker {
             excerpt.tokens()
                     .filter(token -> token.kind() == Token.Kind.STRING)
                     .map(Token::text)
+                    .map(Ascii::toLowerCase)
+                    .filter(client.settings().names()::contains)
                     .forEach(settingsRead::note);
         }
         SessionSettings settings = client.settings();
