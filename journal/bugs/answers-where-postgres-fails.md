@@ -8,4 +8,4 @@
 
 **Fix.** The operators fail as intarray's do, and `regclass` as `FROM` does. The other two get `0A000`.
 
-**Test.** `RoutesFuzzIT` for intarray, and `FunctionsIT.aCallIsRefusedWherePostgresMayFail`.
+**Test.** `RoutesFuzzIT` for intarray, and `FunctionsIT.aCallIsRefusedWherePostgresMayFail` and `regclassRefusesANameThatFromRefuses`.

@@ -8,4 +8,6 @@
 
 **Fix.** A handler gets the error of an application's missing setting. One that would catch `42501` gives `0A000`.
 
-**Test.** `tenant_or_none` in `CompanionIT`.
+**Test.** `tenant_or_none` and `payroll` in `CompanionIT`.
+
+**Left.** An error of a policy, while the mirror scans a table for the function, still ends the statement.

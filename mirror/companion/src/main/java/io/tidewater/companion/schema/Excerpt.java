@@ -250,6 +250,12 @@ public final class Excerpt {
                                 .matcher(error.getMessage())
                                 .find())
                 .map(Map.Entry::getValue)
+                .map(refusal -> refusal.state() == SqlState.INSUFFICIENT_PRIVILEGE
+                                && error.getMessage().endsWith(FunctionText.BESIDE_HANDLER)
+                        ? new PgException(
+                                SqlState.FEATURE_NOT_SUPPORTED,
+                                "a function cannot catch this error here: " + refusal.getMessage())
+                        : refusal)
                 .findFirst();
     }
 

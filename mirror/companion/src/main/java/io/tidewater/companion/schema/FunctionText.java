@@ -8,10 +8,15 @@ import java.util.Set;
 /** The body of a function in SQL or PL/pgSQL. */
 record FunctionText(SqlText text, boolean procedural) {
     /** The source may not raise these where the companion does, so no handler may turn them into an answer. */
-    private static final String FIRST_HANDLER =
-            "EXCEPTION WHEN undefined_table OR undefined_function OR undefined_column"
-                    + " OR wrong_object_type OR invalid_schema_name OR feature_not_supported"
-                    + " OR read_only_sql_transaction OR insufficient_resources THEN RAISE;";
+    private static final String FIRST_HANDLER = "WHEN undefined_table OR undefined_function OR undefined_column"
+            + " OR wrong_object_type OR invalid_schema_name OR feature_not_supported"
+            + " OR read_only_sql_transaction OR insufficient_resources THEN RAISE;";
+
+    /** Ends the error of an unreadable relation's stand-in, if the source's handler might have caught a denial there. */
+    static final String BESIDE_HANDLER = " in a function that catches errors";
+
+    private static final String HANDLER_OF_STAND_INS =
+            "WHEN wrong_object_type THEN RAISE wrong_object_type USING MESSAGE = SQLERRM || '" + BESIDE_HANDLER + "';";
 
     /** Of the objects that can be missing, only an application's setting is sure to be missing at the source too. */
     private static final String START_OF_HANDLER = """
@@ -86,9 +91,10 @@ record FunctionText(SqlText text, boolean procedural) {
         if (text.isKeyword(index, "exception")
                 && text.isKeyword(index + 1, "when")
                 && text.at(index - 1).isSymbol(";")) {
-            return Optional.of(FIRST_HANDLER);
+            boolean mayCatch = text.words().anyMatch(this::startsDoubtfulHandler);
+            return Optional.of("EXCEPTION " + (mayCatch ? HANDLER_OF_STAND_INS : "") + FIRST_HANDLER);
         }
-        return Optional.of(START_OF_HANDLER).filter(_ -> text.isKeyword(index, "then") && startsDoubtfulHandler(index));
+        return Optional.of(START_OF_HANDLER).filter(_ -> startsDoubtfulHandler(index));
     }
 
     private boolean startsDoubtfulHandler(int then) {
@@ -99,6 +105,7 @@ record FunctionText(SqlText text, boolean procedural) {
             index -= text.at(index - 1).isIdentifier() ? 2 : 3;
         } while (text.isKeyword(index, "or"));
         return isDoubtful
+                && text.isKeyword(then, "then")
                 && text.isKeyword(index, "when")
                 && (text.at(index - 1).isSymbol(";") || text.isKeyword(index - 1, "exception", "then"));
     }

@@ -140,9 +140,16 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
         for (int i = 0; i < arguments.size(); i++) {
             SqlType given = arguments.get(i).type();
             if (match.isEmpty() || types.of(match.get().wanted(i)).oid() != given.oid()) {
+                int place = i;
                 candidates.stream()
                         .filter(each -> each.function().isPresent())
-                        .flatMap(each -> each.signature().parameters().stream())
+                        .map(Candidate::signature)
+                        .filter(own -> own.required() <= arguments.size()
+                                && (own.variadic() || own.parameters().size() >= arguments.size()))
+                        .flatMap(own -> arguments.get(place).name() != null
+                                ? own.parameters().stream()
+                                : Stream.of(own.parameters()
+                                        .get(Math.min(place, own.parameters().size() - 1))))
                         .forEach(wanted -> Rivals.checkCast(analysis.functions, given, types.of(wanted.type())));
             }
         }

@@ -9,6 +9,7 @@ import com.google.common.base.Equivalence;
 import com.google.common.base.Splitter;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
@@ -213,6 +214,18 @@ class CompanionIT {
     }
 
     @Test
+    @KnownBug(
+            value = "The companion adds floats in the order in which a scan delivers them",
+            failsWith = "two sums",
+            intermittent = true)
+    void twoReadingsOfASumOfFloatsAgree() throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            assertThat(rows(live, """
+                    SELECT (SELECT sum(x) FROM waves WHERE n > 0) = (SELECT sum(x) FROM waves WHERE n > -1) WHERE hashtext('') IS NOT NULL""")).as("two sums").containsExactly("t");
+        }
+    }
+
+    @Test
     void bytesOfAnotherEncodingAreNotCheckedAsUtf8() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertThat(rows(tenant, "SELECT convert_from(decode('fc', 'hex'), 'LATIN1')"))
@@ -225,6 +238,7 @@ class CompanionIT {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertThat(rows(tenant, "SELECT tenant_or_none()")).containsExactly("-1");
             assertFails(tenant, "SELECT count_notes()", "42704", "app.tenant");
+            assertFails(tenant, "SELECT payroll()", "0A000", "cannot catch");
             update(tenant, "SET app.tenant = 1");
             assertFails(tenant, "SELECT count(*) FROM drafts", "0A000", "procedural");
             assertFails(tenant, "CREATE TEMP TABLE t AS TABLE drafts", "0A000", "procedural");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
@@ -158,6 +159,32 @@ class FunctionsIT {
             }
         } finally {
             change("DROP FUNCTION rung, public.quote_nullable(int) CASCADE");
+        }
+    }
+
+    @Test
+    void regclassRefusesANameThatFromRefuses() throws SQLException {
+        try (Connection session = cluster.mirror("live")) {
+            Corpus.execute(session, "CREATE SCHEMA models; CREATE VIEW models.trips AS SELECT 1 AS id");
+            Corpus.execute(session, "SET search_path = models, public");
+            String failure = failure(session, "SELECT relkind FROM pg_class WHERE oid = 'trips'::regclass");
+            Corpus.execute(session, "DROP SCHEMA models CASCADE");
+            assertThat(failure).startsWith("42P09");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "The collations of a view's columns are not recorded", failsWith = "by the view's collation")
+    void aViewsRowsThatAFunctionMakesHaveThatViewsCollations() throws SQLException {
+        change("""
+                CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+                CREATE VIEW logins AS SELECT 'a'::text AS login;
+                CREATE FUNCTION made_logins() RETURNS SETOF logins LANGUAGE sql AS $$ SELECT 'Ann' COLLATE caseless $$""");
+        String query = "SELECT count(*) FROM made_logins() WHERE login = 'ann'";
+        try {
+            assertThat(outcome(live, query)).as("by the view's collation").isEqualTo(outcome(source, query));
+        } finally {
+            change("DROP VIEW logins CASCADE; DROP COLLATION caseless");
         }
     }
 

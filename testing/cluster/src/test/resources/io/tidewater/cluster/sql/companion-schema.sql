@@ -50,6 +50,9 @@ CREATE FUNCTION forgets() RETURNS int LANGUAGE plpgsql AS $$ BEGIN DELETE FROM o
 CREATE FUNCTION tenant_or_none() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('app.tenant')::int; EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE FUNCTION login_limit() RETURNS text LANGUAGE plpgsql SET app.login_timeout = '1h' AS $$ BEGIN RETURN current_setting('app.login_timeout'); END $$;
 CREATE FUNCTION own_memory() RETURNS text LANGUAGE plpgsql SET work_mem = '7MB' AS $$ BEGIN RETURN current_setting('work_mem'); END $$;
+CREATE VIEW waves AS SELECT n, (n % 9973 - 4000) ^ 3 / 7::float8 AS x FROM generate_series(1, 150000) n GROUP BY n;
+CREATE TABLE wages (amount int PRIMARY KEY);
+CREATE FUNCTION payroll() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(amount) FROM wages); EXCEPTION WHEN insufficient_privilege THEN RETURN -1; END $$;
 CREATE FUNCTION count_scratch() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM scratch); EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
 CREATE FUNCTION count_any(t text) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE n bigint; BEGIN EXECUTE 'SELECT count(*) FROM ' || t INTO n; RETURN n; END $$;
 CREATE FUNCTION count_tables() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM pg_class); END $$;
