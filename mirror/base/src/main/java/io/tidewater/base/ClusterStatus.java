@@ -75,11 +75,11 @@ public record ClusterStatus(
         }
     }
 
-    /** How long ago the store last answered any capture, source or apply node. Zero if none of them can be asked. */
+    /** How long ago the store last answered any capture, source or apply node. Zero unless all of them say. */
     public Duration storeSilenceAtWriters() {
         return Duration.ofSeconds(nodes.stream()
                 .filter(node -> node.role() != Role.QUERY && node.role() != Role.STORE)
-                .flatMap(node -> Stream.ofNullable(node.gauges().get(Gauges.STORE_SILENCE_SECONDS)))
+                .map(node -> node.gauges().getOrDefault(Gauges.STORE_SILENCE_SECONDS, 0))
                 .mapToLong(Number::longValue)
                 .min()
                 .orElse(0));

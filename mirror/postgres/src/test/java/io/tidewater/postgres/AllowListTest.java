@@ -103,8 +103,11 @@ class AllowListTest extends OnEachVersion {
 
     @Test
     void noWayOfWritingAnExpressionHidesThatItReadsAnExcludedColumn() {
-        List<String> changes =
-                new ArrayList<>(List.of("ALTER TABLE # ALTER email TYPE text USING email || password, DROP password"));
+        List<String> changes = new ArrayList<>(
+                List.of(
+                        "ALTER TABLE # ALTER email TYPE text USING email || password, DROP password",
+                        "ALTER TABLE # ALTER email /* was /* old */ varchar */ TYPE text USING password",
+                        "ALTER TABLE # ALTER password SET DEFAULT $$it's$$, ALTER email /* wider */ TYPE text USING password || 'x'"));
         for (String text : List.of("$$;$$", "$a$;'$a$", "E'\\';'", "'' /* /* */ ; */", "';--'", "\"a;b\"")) {
             changes.add("ALTER TABLE # ALTER email TYPE text USING email || %s || password".formatted(text));
         }
@@ -129,16 +132,18 @@ class AllowListTest extends OnEachVersion {
         rig.sql("""
                 CREATE FUNCTION key_of(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT key FROM public.keys WHERE id = $1';
                 ALTER TABLE users ADD g text GENERATED ALWAYS AS (email) STORED, ADD sound int GENERATED ALWAYS AS (id) STORED;
-                CREATE TABLE parted (id int, password text, g text GENERATED ALWAYS AS ('') STORED) PARTITION BY LIST (id)""");
+                CREATE TABLE parted (id int, password text, g text GENERATED ALWAYS AS ('') STORED) PARTITION BY LIST (id);
+                CREATE TABLE prepared (LIKE parted INCLUDING ALL) PARTITION BY LIST (id);
+                CREATE TABLE next_month PARTITION OF prepared (g GENERATED ALWAYS AS (password) STORED) DEFAULT""");
         rig.start();
 
         rig.sql(
                 "ALTER TABLE users ALTER g SET EXPRESSION AS (key_of(id))",
                 "ALTER TABLE users ALTER sound SET EXPRESSION AS (id + 1)",
                 "CREATE TABLE part PARTITION OF parted (g GENERATED ALWAYS AS (password) STORED) DEFAULT",
-                "INSERT INTO parted VALUES (1, 'hidden')");
+                "INSERT INTO parted VALUES (1, 'hidden'); INSERT INTO prepared VALUES (1, 'hidden')");
 
-        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|a@x|2"), "parted", ID));
+        assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1|a@x|2"), "parted", ID, "prepared", ID));
     }
 
     @Test

@@ -298,7 +298,8 @@ BEGIN
       FROM unnest(partitions) part, @mirror@.judge_columns(part, part = ANY (arrivals))
         JOIN pg_attribute ON attrelid = relation AND attname = (hidden).name
       WHERE NOT mirrored AND attnum NOT IN (SELECT (own.hidden).number FROM @mirror@.hidden_columns(relation) own WHERE NOT allowed)
-        AND (named OR part = ANY (arrivals) AND @mirror@.table_allowances(part) <> '{}'
+        -- An expression also fills the rows that are still to come.
+        AND (named OR attgenerated <> '' AND (hidden).patterns <> '{}' OR part = ANY (arrivals) AND @mirror@.table_allowances(part) <> '{}'
           OR CASE WHEN (hidden).patterns <> '{}' AND (@mirror@.note(part)).was_root
             THEN @mirror@.recorded(part) ? 'allowed_by' AND with_table OR @mirror@.has_rows(part)
             WHEN @mirror@.recorded(part) ? 'allowed_by' THEN @mirror@.has_rows(part) END));
@@ -398,6 +399,9 @@ DECLARE
     FROM regexp_split_to_table((statement || ' ; ' || bare) COLLATE "default",
       E';|\nPL/pgSQL function |,\\s*(?=(alter|add|drop)\\s+["\\w])', 'i') clause
     WHERE CASE WHEN clause ~* E'\\mtype\\M.*\\musing\\M' THEN @mirror@.reads_further(root, substring(clause FROM E'(?i)\\musing\\M.*')) END);
+  refilled smallint[] := ARRAY(SELECT number FROM @mirror@.refilled_columns(root) WHERE @mirror@.is_own_stamp(stamp, @mirror@.own_transactions()));
+  -- A comment may part a column's name from its clause, so then the catalog has a say too.
+  obscured smallint[] := CASE WHEN statement ~ '/[*]|--' THEN refilled ELSE '{}' END;
   recomputed jsonb;
 BEGIN
   WITH columns AS MATERIALIZED (
@@ -405,12 +409,11 @@ BEGIN
     FROM (SELECT hidden, mirrored FROM @mirror@.judge_columns(root, false)
       UNION ALL SELECT (0, name, NULL)::@mirror@.hidden_column, false FROM unnest(dropped) name) judged)
   SELECT jsonb_agg(to_jsonb(hidden) || '{"patterns": [""]}') INTO recomputed FROM columns
-  WHERE mirrored AND (strpos(replace(words, ' set data ', ' '), spelling || 'type ') > 0
+  WHERE mirrored AND ((strpos(replace(words, ' set data ', ' '), spelling || 'type ') > 0 OR (hidden).number = ANY (obscured))
     AND (EXISTS (SELECT FROM columns WHERE NOT mirrored AND strpos(expressions, spelling) > 0)
-      OR EXISTS (SELECT FROM unnest(reaching) clause WHERE strpos(clause, spelling || 'type ') > 0)
+      OR EXISTS (SELECT FROM unnest(reaching) clause WHERE strpos(clause, spelling || CASE WHEN (hidden).number = ANY (obscured) THEN '' ELSE 'type ' END) > 0)
       OR @mirror@.has_own_cast((SELECT max(atttypid) FROM pg_attribute WHERE (attrelid, attnum) = (root, (hidden).number))))
-    OR statement ~ 'SQL function "|[Uu]&"' AND (hidden).number IN (
-      SELECT number FROM @mirror@.refilled_columns(root) WHERE @mirror@.is_own_stamp(stamp, @mirror@.own_transactions())));
+    OR statement ~ 'SQL function "|[Uu]&"' AND (hidden).number = ANY (refilled));
   IF recomputed IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.write_note(part, @mirror@.merge_notes(part, ARRAY[to_jsonb(@mirror@.note(part))::text, jsonb_build_object('hidden', recomputed)::text]))
   FROM unnest(@mirror@.parts(root)) part JOIN pg_class c ON c.oid = part WHERE relkind IN ('r', 'p') AND @mirror@.owns(part);

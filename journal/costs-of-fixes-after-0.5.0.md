@@ -1,0 +1,21 @@
+# What the fixes after 0.5.0 cost
+
+`ea7b87a2` (0.5.0) and `e9c0b189` ran in turn, three times each, on an otherwise idle machine with 32 cores. Every run is shown, in order.
+
+| figure | 0.5.0 | with the fixes |
+|---|---|---|
+| Commit p99, ms | 4,139, 20.0, 23.3 | 22.0, 17.4, 18.0 |
+| Dashboard p99, ms | 187.5, 8.4, 9.1 | 9.0, 7.9, 8.1 |
+| Staleness p99, s | 1.46, 1.41, 1.36 | 1.36, 1.37, 1.35 |
+| An update of 5M rows, readable after its commit, s | 4.0, 5.1, 6.6 | 4.4, 4.7, 4.8 |
+| Other commits' worst staleness while it was open, s | 2.9, 4.1, 4.5 | 2.8, 3.4, 3.6 |
+| `stddev` of 4M floats in 100 groups, ms | 30.0, 30.4, 27.5 | 31.3, 31.0, 33.6 |
+| `corr` of the same, ms | 27.8, 26.6, 24.9 | 31.9, 31.1, 32.4 |
+
+Only the exact statistics of floats cost anything that these runs can show: about 4% for `stddev`, and 20% for `corr`.
+The first run of 0.5.0 missed its gate for commits. Its processors waited three times as long for the host as in any other run. All others passed every gate.
+
+The first three rows are from `tidewater bench --rate 10000 --source-nodes 3 --start-rows 3M --warm-up 30s --duration 30s`.
+The next two are from `scripts/bench-postgres-giant 5000000 --set capture.heap=1GB --set apply.heap=1GB`. The last two are pgbench's mean over 4 s, with one client and no maintained queries.
+
+Not measured: 25,000 commits a second, queries under row security, a large transaction that must be read again, DDL in the source, and the fixes after `e9c0b189`.
