@@ -8,11 +8,19 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Client;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror's session, at the position of one statement. */
 public interface Asker {
+    /**
+     * Settings by their names in lower case.
+     *
+     * @param refused those that exist, but that a statement gets an error for
+     */
+    record Settings(Map<String, String> values, Set<String> refused) {}
+
     Client client();
 
     SourceSchema schema();
@@ -21,11 +29,11 @@ public interface Asker {
     Map<String, String> facts();
 
     /**
-     * What {@code current_setting} gives in a statement, by names in lower case. It lacks those whose values are not known.
+     * What {@code current_setting} gives in a statement.
      *
      * @param namesTemporaryView whether the statement may run more than the excerpt's texts
      */
-    Map<String, String> settingsFor(Excerpt excerpt, boolean namesTemporaryView);
+    Settings settingsFor(Excerpt excerpt, boolean namesTemporaryView);
 
     /** Whether the role that the session acts as may use what another owns. */
     boolean hasPrivilegesOf(String role);

@@ -5,7 +5,6 @@ import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Sets;
 import io.tidewater.base.Json;
 import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.Excerpt;
@@ -19,7 +18,6 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -59,9 +57,9 @@ final class Setup {
         }
 
         values.put("xmloption", settings.get("xmloption"));
-        Map<String, String> shown = asker.settingsFor(excerpt, namesTemporaryView);
+        Asker.Settings shown = asker.settingsFor(excerpt, namesTemporaryView);
         settings.names().stream().filter(name -> name.matches("pg_trgm\\.\\w+")).forEach(name -> {
-            String value = shown.get(name);
+            String value = shown.values().get(name);
             if (value == null && excerpt.tokens().anyMatch(Setup::mayUseThreshold)) {
                 throw new Declined("the source's %s is unknown here. SET it".formatted(name));
             } else if (value != null && !value.isEmpty()) {
@@ -71,8 +69,8 @@ final class Setup {
         if (asker.client().isReadOnly()) {
             values.put("transaction_read_only", "on");
         }
-        values.put("mirror.settings", Json.text(shown));
-        values.put("mirror.unknown", Json.text(List.copyOf(Sets.difference(settings.names(), shown.keySet()))));
+        values.put("mirror.settings", Json.text(shown.values()));
+        values.put("mirror.refused", Json.text(shown.refused()));
         asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
         return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
                         .formatted(

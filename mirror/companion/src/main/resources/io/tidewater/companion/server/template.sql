@@ -69,7 +69,7 @@ SET
   pg_temp AS $$
 DECLARE value text := pg_own_setting('mirror.settings')::jsonb ->> lower(name COLLATE "C");
 BEGIN
-  IF value IS NULL AND (pg_own_setting('mirror.unknown')::jsonb ? lower(name COLLATE "C") OR (strpos(name COLLATE "C", '.') = 0 AND pg_own_setting(name, true) IS NOT NULL)) THEN
+  IF value IS NULL AND (pg_own_setting('mirror.refused')::jsonb ? lower(name COLLATE "C") OR (strpos(name COLLATE "C", '.') = 0 AND pg_own_setting(name, true) IS NOT NULL)) THEN
     RAISE feature_not_supported USING MESSAGE = format('the value that the setting %s has at the source is unknown here', name);
   END IF;
   IF value IS NULL AND NOT missing_ok THEN RAISE undefined_object USING MESSAGE = format('unrecognized configuration parameter "%s"', name); END IF;

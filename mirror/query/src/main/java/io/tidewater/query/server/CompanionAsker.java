@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import io.tidewater.companion.Asker;
 import io.tidewater.companion.schema.Blueprint;
 import io.tidewater.companion.schema.Excerpt;
@@ -22,9 +23,11 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.Attributes;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +116,7 @@ final class CompanionAsker implements Asker {
     }
 
     @Override
-    public Map<String, String> settingsFor(Excerpt excerpt, boolean namesTemporaryView) {
+    public Settings settingsFor(Excerpt excerpt, boolean namesTemporaryView) {
         if (namesTemporaryView || excerpt.mentions(CatalogFunction.CURRENT_USER.toArray(String[]::new))) {
             settingsRead.note(SessionSettings.ROLE);
         }
@@ -134,7 +137,9 @@ final class CompanionAsker implements Asker {
                 standpoint.namespace().server());
         boolean meansSource = excerpt.definitionsMention("current_setting");
         Map<String, String> known = new HashMap<>();
-        for (String name : settings.names()) {
+        // The companion cannot tell a definition's call from the statement's own.
+        Set<String> refused = new HashSet<>(meansSource ? ofSource.keptFromUser() : Set.of());
+        for (String name : Sets.difference(settings.names(), Set.copyOf(refused))) {
             try {
                 known.put(
                         name, meansSource ? Objects.requireNonNull(ofSource.known(name, false)) : settings.known(name));
@@ -142,10 +147,11 @@ final class CompanionAsker implements Asker {
                 if (e.state() != SqlState.FEATURE_NOT_SUPPORTED) {
                     throw e;
                 }
+                refused.add(name);
             }
         }
         known.put(SessionReads.POSITION, Long.toString(position()));
-        return known;
+        return new Settings(known, refused);
     }
 
     SettingsRead settingsRead() {

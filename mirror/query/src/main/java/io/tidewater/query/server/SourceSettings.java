@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Sets;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
@@ -32,13 +33,8 @@ record SourceSettings(SessionSettings session, Rights rights, SearchPath path, S
     @Nullable
     String known(String name, boolean missingOk) {
         String key = Ascii.toLowerCase(name);
-        // A user without a role at the source is not shown the database's settings, which may hold secrets.
-        String ofDatabase = !rights.grants().owner()
-                        && rights.role().isEmpty()
-                        && SessionSettings.isCustom(key)
-                        && !session.isGiven(key)
-                ? rights.access().settingsOfDatabase().get(key)
-                : null;
+        String ofDatabase =
+                isKeptFromUser(key) ? rights.access().settingsOfDatabase().get(key) : null;
         if (SessionSettings.UNREADABLE.equals(ofDatabase)) {
             throw PgException.unsupported("reading the source's %s, which has no form in UTF-8,".formatted(key));
         }
@@ -57,6 +53,21 @@ record SourceSettings(SessionSettings session, Rights rights, SearchPath path, S
                 throw PgException.unsupported(
                         "reading the setting %s in a view, a function or a policy".formatted(key));
         };
+    }
+
+    /** Those of the database that only the source's definitions may read. Every session inherits the thresholds of {@code pg_trgm}. */
+    Set<String> keptFromUser() {
+        return Sets.filter(
+                rights.access().settingsOfDatabase().keySet(),
+                key -> isKeptFromUser(key) && !key.startsWith("pg_trgm."));
+    }
+
+    /** A user without a role at the source is not shown the database's settings, which may hold secrets. */
+    private boolean isKeptFromUser(String key) {
+        return !rights.grants().owner()
+                && rights.role().isEmpty()
+                && SessionSettings.isCustom(key)
+                && !session.isGiven(key);
     }
 
     /** The owner counts as the role that the mirror connects as. */

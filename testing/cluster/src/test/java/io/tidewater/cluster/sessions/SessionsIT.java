@@ -1,6 +1,7 @@
 package io.tidewater.cluster.sessions;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
@@ -253,9 +254,12 @@ class SessionsIT {
 
     @Test
     void aUserWithoutARoleGetsTheDatabasesSettingOnlyThroughAView() throws SQLException {
-        try (Connection stranger = cluster.newUser("stranger", "powers")) {
+        try (Connection stranger = cluster.newUser("stranger", "powers", "hashed_region")) {
+            assertThatThrownBy(() -> TestCluster.rows(stranger, "TABLE hashed_region"))
+                    .hasMessageContaining("app.region");
+            TestCluster.update(stranger, "SET app.region = south; RESET app.region");
             assertThat(TestCluster.rows(
-                            stranger, "SELECT region, current_setting('app.region', true) IS NULL FROM powers"))
+                            stranger, "SELECT region, current_setting('app.region', true) = '' FROM powers"))
                     .containsExactly("north|t");
         }
     }

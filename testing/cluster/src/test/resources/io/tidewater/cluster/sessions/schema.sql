@@ -14,6 +14,7 @@ ALTER TABLE letters ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON letters USI
 CREATE TABLE switched (id int PRIMARY KEY); INSERT INTO switched VALUES (1)
 ALTER TABLE switched ENABLE ROW LEVEL SECURITY; CREATE POLICY unless ON switched USING (current_setting(current_setting('app.switch'), true) IS DISTINCT FROM 'on')
 CREATE VIEW powers AS SELECT current_setting('is_superuser') AS superuser, current_setting('app.region', true) AS region
+CREATE VIEW hashed_region AS SELECT hashtext(current_setting('app.region', true))
 CREATE VIEW release AS SELECT current_setting('server_version_num') AS number
 CREATE FUNCTION release_number() RETURNS text LANGUAGE plpgsql AS $$BEGIN LOOP RETURN current_setting('server_version_num'); END LOOP; END$$
 CREATE FUNCTION scaled(n int DEFAULT 1, factor int DEFAULT 10) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT coalesce(n, 0) * factor'
