@@ -22,7 +22,21 @@ record Layout(long schema, String name, int lastColumnNumber, List<Integer> key,
                 || !known.columns().stream().allMatch(this::keeps)) {
             return Optional.of("its columns");
         }
-        return known.key().isEmpty() || key.equals(known.key()) ? Optional.empty() : Optional.of("its key");
+        return hasKeyOf(known) ? Optional.empty() : Optional.of("its key");
+    }
+
+    boolean hasKeyOf(SourceTable known) {
+        return known.key().isEmpty() || key.equals(known.key());
+    }
+
+    /** @param knownSchema the oid of the known table's, or zero */
+    boolean hasNamesOf(SourceTable known, long knownSchema) {
+        return name.equals(known.name())
+                && (knownSchema == 0 || schema == knownSchema)
+                && known.columns().stream().allMatch(column -> {
+                    Column now = columns.get(column.number());
+                    return now == null || now.name().equals(column.name());
+                });
     }
 
     boolean keeps(SourceColumn known) {

@@ -6,7 +6,12 @@ import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import com.google.common.primitives.Ints;
 import io.tidewater.postgres.connection.SourceConnection;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.HashMap;
+import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +26,11 @@ final class Tripwires {
 
     static final long VIEWS = 3;
 
+    private static final RetryPolicy UNTIL_ENDED = RetryPolicy.doubling(Duration.ofMillis(1), Duration.ofMillis(100));
+
     private record Others(String labels, String claims, String routines) {}
+
+    private final Environment environment;
 
     /** By wire, its plan when it was last pulled. */
     private final Map<Integer, String> plans = new HashMap<>();
@@ -31,12 +40,17 @@ final class Tripwires {
 
     private Others others = new Others("", "", "");
 
+    Tripwires(Environment environment) {
+        this.environment = environment;
+    }
+
     /**
      * The tables that have changed since the last call, and what stands for other objects.
      *
      * @param expectsNew whether a relation may have been created that matters; none trips a wire before it is on one
      */
     Set<Long> changes(SourceConnection link, boolean expectsNew) {
+        awaitEndingDdl(link);
         Others before = others;
         others = link.one(
                 "SELECT * FROM @mirror@.other_versions()",
@@ -62,6 +76,18 @@ final class Tripwires {
             changed.addAll(compare(link, tripped));
         }
         return changed;
+    }
+
+    /** Waits until all DDL that is visible now has tripped its wires. */
+    private void awaitEndingDdl(SourceConnection link) {
+        Set<String> ending = new HashSet<>(endingDdl(link));
+        if (!ending.isEmpty()) {
+            var _ = UNTIL_ENDED.poll(environment, () -> endingDdl(link), now -> Collections.disjoint(ending, now));
+        }
+    }
+
+    private static List<String> endingDdl(SourceConnection link) {
+        return link.query("SELECT @mirror@.ending_ddl(pg_current_snapshot())::text", row -> row.getString(1));
     }
 
     /** Returns the wires that had tripped. All are taut again afterwards. */

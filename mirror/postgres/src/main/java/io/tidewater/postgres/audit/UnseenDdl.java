@@ -6,6 +6,7 @@ import static io.tidewater.postgres.audit.Tripwires.VIEWS;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -20,6 +21,7 @@ import io.tidewater.postgres.slot.MessageQueue;
 import io.tidewater.postgres.slot.SlotState;
 import java.time.Duration;
 import java.util.Collections;
+import io.tidewater.postgres.schema.BriefClosures;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +58,8 @@ final class UnseenDdl {
     /** By a table's oid, the places of the notices that it waits for. */
     private final Multimap<Long, Long> putOff = HashMultimap.create();
 
-    private final Tripwires tripwires = new Tripwires();
+    private final Tripwires tripwires;
+    private final BriefClosures closures;
 
     /** The relations that were created up to this place in the log are on the wires. */
     private long wiredThrough;
@@ -81,6 +84,8 @@ final class UnseenDdl {
         this.requests = requests;
         this.onDamage = onDamage;
         this.truncations = new ComingTruncations(environment, queue, receipts, requests);
+        this.tripwires = new Tripwires(environment);
+        this.closures = new BriefClosures(catalog);
         this.views = new UnseenViews(catalog, receipts, requests);
         this.routines = new UnseenRoutines(catalog, receipts, requests);
     }
@@ -88,6 +93,11 @@ final class UnseenDdl {
     /** What it changes commits with this transaction. */
     void beforeCommit(int transaction, long endOfCommit) {
         truncations.reached(endOfCommit);
+        examine(transaction, endOfCommit);
+        closures.beforeCommit(endOfCommit);
+    }
+
+    private void examine(int transaction, long endOfCommit) {
         boolean wasSeen = endOfCommit <= lookedThrough && seen != null && seen.sees(transaction);
         if (endOfCommit <= receipts.firstPlace() || (wasSeen && judgedNotice == receipts.lastBrought())) {
             return;
@@ -96,11 +106,15 @@ final class UnseenDdl {
                 wiredThrough == 0 || (endOfCommit > wiredThrough && judgedNotice != receipts.lastBrought());
         Set<Long> due = expectsNew || !wasSeen ? look(transaction, endOfCommit, expectsNew) : new HashSet<>();
         routines.resume(endOfCommit);
+        views.resume(endOfCommit);
         putOff.forEach((oid, place) -> {
             if (!receipts.isAwaited(place, endOfCommit)) {
                 due.add(oid);
             }
         });
+        if (judgedNotice != receipts.lastBrought()) {
+            due.addAll(closures.tables());
+        }
         if (!due.isEmpty()) {
             judge(due, endOfCommit);
         }
@@ -157,6 +171,7 @@ final class UnseenDdl {
                 Suppliers.memoize(() -> FoundTable.of(receipts.link(), oids, catalog.authorship()));
         BiPredicate<Long, List<Long>> wrote =
                 (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit);
+        Supplier<Covers> covers = Suppliers.memoize(() -> Covers.awaited(receipts, endOfCommit));
         for (long oid : oids) {
             Optional<MirroredTable> table = known(oid);
             List<Long> leaves = table.map(it -> it.source().leaves()).orElse(List.of());
@@ -172,9 +187,14 @@ final class UnseenDdl {
             if (table.isEmpty() || !catalog.files().knowsAll(leaves)) {
                 continue;
             }
-            Optional<String> earlierDamage = Optional.ofNullable(
-                            putOff.containsKey(oid) ? found.get().get(oid) : null)
-                    .flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
+            Optional<FoundTable> earlier = Optional.ofNullable(putOff.containsKey(oid) ? found.get().get(oid) : null);
+            Optional<String> earlierDamage = earlier.flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
+            Covers covered = putOff.containsKey(oid) ? covers.get() : Covers.NONE;
+            SourceTable known = table.get().source();
+            closures.set(table.get(), Streams.concat(
+                    staleDescription(known, now, earlier, covered).stream(),
+                    covered.blindSpots(known).stream(),
+                    rewrittenBeforeLeaving(known, now, awaited, endOfCommit)).toList());
             if (now != null && now.mayBeRefreshedUnseen(table.get().source(), wrote)) {
                 requests.announce(oid);
                 catalog.copyAgain(table.get(), MirrorCatalog.MAY_BE_REFRESHED);
@@ -197,6 +217,36 @@ final class UnseenDdl {
                                 () -> suspectRewrite(table.get(), now, endOfCommit));
             }
         }
+    }
+
+    /**
+     * A table is served only while it is known to be as described: by what the next change of its layout found, or by the
+     * catalog if there is none. A description mends all that this alone finds, so nothing is read again for it.
+     */
+    private Optional<BriefClosures.Cause> staleDescription(SourceTable known, @Nullable Outline now, Optional<FoundTable> earlier, Covers covers) {
+        boolean differs = earlier.map(FoundTable::layout)
+                .or(() -> Optional.ofNullable(now).filter(_ -> !covers.changeLayoutOf(known.oid())).map(Outline::layout))
+                .filter(it -> !it.hasNamesOf(known, catalog.authorship().schemaOf(known.oid())) || !it.hasKeyOf(known))
+                .isPresent();
+        if (differs || (now != null && now.namesake().isEmpty() && !putOff.containsKey(known.oid()))) {
+            requests.announce(known.oid());
+            return Optional.of(new BriefClosures.Cause(known.oid(), _ -> true));
+        }
+        return Optional.empty();
+    }
+
+    /** The partitions that are about to be dropped or detached, and had another file by then. They are closed until they go. */
+    private Stream<BriefClosures.Cause> rewrittenBeforeLeaving(
+            SourceTable known, @Nullable Outline now, Multimap<Long, Long> awaited, long endOfCommit) {
+        List<Long> leaving = known.leaves().stream()
+                .filter(leaf -> now != null && !now.files().containsKey(leaf) && leaf != known.oid() && awaited.containsKey(leaf))
+                .toList();
+        if (leaving.isEmpty()) {
+            return Stream.empty();
+        }
+        Set<Long> rewritten = withOtherFiles(known, receipts.seenByAwaitedDdl(leaving, endOfCommit), endOfCommit);
+        Set<Long> truncated = truncations.among(Sets.difference(rewritten, known.ties().toasts().keySet()));
+        return Sets.difference(rewritten, truncated).stream().map(leaf -> new BriefClosures.Cause(leaf, _ -> true));
     }
 
     private void suspectRewrite(MirroredTable table, Outline now, long endOfCommit) {
@@ -251,7 +301,6 @@ final class UnseenDdl {
         Optional<String> damage = now.damage(known);
         if (damage.isPresent()
                 || now.redefines(known)
-                || now.namesake().isEmpty()
                 || !now.ties().toasts().equals(known.ties().toasts())) {
             requests.announce(known.oid());
         }

@@ -11,7 +11,8 @@ import io.tidewater.table.schema.SourceView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.HashSet;
+import java.util.stream.Stream;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -31,10 +32,19 @@ final class UnseenViews {
     private final Receipts receipts;
     private final Copier.Requests requests;
 
+    /** The places of the notices after which the views must be judged again. */
+    private final Set<Long> putOff = new HashSet<>();
+
     UnseenViews(MirrorCatalog catalog, Receipts receipts, Copier.Requests requests) {
         this.catalog = catalog;
         this.receipts = receipts;
         this.requests = requests;
+    }
+
+    void resume(long endOfCommit) {
+        if (!putOff.stream().allMatch(place -> receipts.isAwaited(place, endOfCommit))) {
+            check(endOfCommit);
+        }
     }
 
     void check(long endOfCommit) {
@@ -48,19 +58,30 @@ final class UnseenViews {
                                         row.getArray(5).getArray())))
                 .forEach(view -> views.put(view.oid(), view));
         Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
-        Supplier<Multimap<Long, Long>> awaited = Suppliers.memoize(() -> receipts.awaited(endOfCommit));
+        Multimap<Long, Long> awaited = receipts.awaited(endOfCommit);
+        Covers covers = awaited.isEmpty() ? Covers.NONE : Covers.awaited(receipts, endOfCommit);
+        Map<Long, FoundView> found = Maps.filterEntries(covers.firstViews(),
+                it -> !catalog.authorship().isOvertaken(it.getKey(), it.getValue().origin()));
+        Map<Long, Long> stamps = new HashMap<>(Maps.transformValues(views, View::stamp));
+        stamps.putAll(Maps.transformValues(found, FoundView::stamp));
+        putOff.clear();
+        covers.firstViews().keySet().forEach(oid -> putOff.addAll(awaited.get(oid)));
         for (SourceView known : SourceView.all(catalog.database())) {
-            View now = views.get(known.oid());
-            boolean replaced = now != null
-                    && now.stamp() != Objects.requireNonNullElse(before.views().get(known.oid()), now.stamp())
-                    && !writers.get().contains(now.stamp());
-            boolean moved = (now == null || !now.hasNamesOf(known.heading()))
-                    && !awaited.get().containsKey(known.oid());
+            long oid = known.oid();
+            View now = views.get(oid);
+            FoundView earlier = found.get(oid);
+            boolean replaced = Stream.concat(
+                            Stream.ofNullable(stamps.get(oid)).filter(it -> !it.equals(before.views().getOrDefault(oid, it))),
+                            covers.overwritten(oid))
+                    .anyMatch(writer -> !writers.get().contains(writer));
+            boolean moved = earlier == null
+                    ? (now == null || !now.hasNamesOf(known.heading())) && !awaited.containsKey(oid)
+                    : !earlier.hasNamesOf(known.heading(), catalog.authorship().schemaOf(oid));
             if (replaced || moved) {
                 catalog.doubt(known);
-                requests.announceView(known.oid());
+                requests.announceView(oid);
             }
         }
-        catalog.note(new Sightings(Map.copyOf(Maps.transformValues(views, View::stamp))));
+        catalog.note(new Sightings(Map.copyOf(stamps)));
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
@@ -160,9 +161,14 @@ public final class Receipts implements AutoCloseable {
 
     /** The transactions and subtransactions in which DDL wrote notices, by the low halves of their ids. */
     public Set<Long> writers() {
-        return Set.copyOf(link().query("""
-                SELECT DISTINCT id::text::bigint FROM @mirror@.receipts, unnest(ARRAY[xid(writer), subtransaction]) id
-                WHERE relation IS NOT NULL""", row -> row.getLong(1)));
+        return firstPlaces().keySet();
+    }
+
+    /** By each of those, the place of its first notice. */
+    public Map<Long, Long> firstPlaces() {
+        return ImmutableMap.copyOf(link().query("""
+                SELECT id::text::bigint, min(place) - '0/0' FROM @mirror@.receipts, unnest(ARRAY[xid(writer), subtransaction]) id
+                WHERE relation IS NOT NULL GROUP BY 1""", row -> Map.entry(row.getLong(1), row.getLong(2))));
     }
 
     /** Whether another node has taken the slot past a commit, and so may have deleted the receipts that follow it. */

@@ -54,6 +54,9 @@ public final class InPlaceDdl {
     /** By oid, the names of the columns that a rewrite has computed, until their table is described. */
     private final Map<Long, Set<String>> recomputed = new HashMap<>();
 
+    /** By oid, the stamps that this transaction's DDL has left on materialized views. */
+    private final Map<Long, Long> leftStamps = new HashMap<>();
+
     /** @param announceView asks for a fresh description of the view with an oid */
     public InPlaceDdl(
             MirrorCatalog catalog, StoredRows stored, LateExclusions lateExclusions, LongConsumer announceView) {
@@ -91,8 +94,13 @@ public final class InPlaceDdl {
 
     public void restamped(Notice.Restamped notice) {
         catalog.find(notice.oid())
-                .filter(view -> notice.mayCoverRefreshOf(view.source()))
+                .filter(view -> !LogTies.isSame(notice.found(), leftStamps.getOrDefault(notice.oid(), stampOf(view))))
                 .ifPresent(view -> catalog.copyAgain(view, MirrorCatalog.MAY_BE_REFRESHED));
+        leftStamps.put(notice.oid(), notice.left());
+    }
+
+    private static long stampOf(MirroredTable view) {
+        return view.source().ties().published().getOrDefault(view.source().oid(), 0L);
     }
 
     public void renamed(Notice.Renamed notice) {
@@ -118,6 +126,7 @@ public final class InPlaceDdl {
                 .staleTables(catalog)
                 .forEach(table -> catalog.copyAgain(table, "its description missed a change of a type"));
         asFound.clear();
+        leftStamps.clear();
         writtenLeaves.clear();
         emptiedLeaves.clear();
         lastWritten = 0;
@@ -228,11 +237,9 @@ public final class InPlaceDdl {
                 .ifPresent(table -> restartFeed(table, notice));
     }
 
-    /** A grant or other DDL on a materialized view covers the trace of an unseen refresh later in its transaction. */
+    /** A stamp or file of a materialized view that no notice has told of may be that of a refresh. */
     private void excludeUnseenRefresh(MirroredTable view, Set<Long> replaced) {
-        if (replaced.isEmpty()) {
-            catalog.doubt(view, Set.of());
-        } else {
+        if (!replaced.isEmpty() || !Objects.equals(leftStamps.get(view.source().oid()), stampOf(view))) {
             catalog.copyAgain(view, MirrorCatalog.MAY_BE_REFRESHED);
         }
     }

@@ -10,7 +10,7 @@ import java.util.Set;
  * and made again, changes in between may be missing.
  *
  * @param published by table or partition, its entry in the publication; zero for a table without one. A materialized view
- *     has the transaction that last refreshed or altered it.
+ *     has the stamp of its last refresh or other DDL.
  * @param attached by partition, the transaction that attached it
  * @param toasts by leaf, its table for large values, if it has one; see {@link UnexplainedFiles}
  */
@@ -32,11 +32,15 @@ public record LogTies(Map<Long, Long> published, Map<Long, Long> attached, Map<L
     /** Whether all that both have are the same. A first entry loses nothing: what it newly publishes awaits its copy. */
     public boolean continues(LogTies earlier) {
         return Maps.difference(published, Maps.filterValues(earlier.published, entry -> entry != 0))
-                        .entriesDiffering()
-                        .isEmpty()
+                        .entriesDiffering().values().stream().allMatch(it -> isSame(it.leftValue(), it.rightValue()))
                 && Maps.difference(attached, earlier.attached)
                         .entriesDiffering()
                         .isEmpty();
+    }
+
+    /** Up to version 0.5.0 a materialized view's stamp had only its low half. */
+    static boolean isSame(long stamp, long earlier) {
+        return earlier == stamp || earlier == Integer.toUnsignedLong((int) stamp);
     }
 
     LogTies without(Set<Long> gone) {

@@ -109,12 +109,9 @@ public sealed interface Notice {
      * DDL has given a materialized view new {@link LogTies}.
      *
      * @param found the stamp that it replaced, or zero if that is unknown
+     * @param left the new stamp; zero up to version 0.5.0
      */
-    record Restamped(long oid, long found) implements Notice {
-        public boolean mayCoverRefreshOf(SourceTable view) {
-            return !Objects.equals(view.ties().published().get(oid), found);
-        }
-    }
+    record Restamped(long oid, long found, long left) implements Notice {}
 
     /** A transaction that may not see the newest catalog has changed the table, so it should be described afresh. */
     record Doubted(long oid) implements Notice {}

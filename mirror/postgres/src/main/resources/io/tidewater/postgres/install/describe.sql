@@ -22,13 +22,23 @@ CREATE OR REPLACE FUNCTION @mirror@.files (leaves oid[]) RETURNS json LANGUAGE p
 BEGIN RETURN (SELECT coalesce(json_object_agg(oid, relfilenode::bigint), '{}') FROM pg_class WHERE oid = ANY (leaves));
 END $$;
 
+-- Tells a row of the catalog from its other versions, even those of one transaction. The low half is its writer.
+CREATE OR REPLACE FUNCTION @mirror@.row_stamp (writer xid, address tid) RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT writer::text::bigint | (((address::text::point)[0]::bigint % 1048576 * 2048 + (address::text::point)[1]::bigint) << 32)
+$$;
+
+-- That of a materialized view, or zero. An old snapshot may show two.
+CREATE OR REPLACE FUNCTION @mirror@.materialized_stamp (relation oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN coalesce((SELECT @mirror@.row_stamp(xmin, ctid) FROM pg_class WHERE oid = relation AND relkind = 'm' ORDER BY xmax = '0' DESC LIMIT 1), 0);
+END $$;
+
 -- The rows of the catalog through which a table's changes reach the log. One that is removed and put back is another row.
 -- For a materialized view that is its row in pg_class, which every refresh writes, a concurrent one too.
 CREATE OR REPLACE FUNCTION @mirror@.ties (root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE parts oid[] := @mirror@.parts(root);
 BEGIN RETURN (
   SELECT json_build_object(
-    'published', jsonb_build_object(root, (SELECT coalesce(max(xmin::text::bigint), 0) FROM pg_class WHERE oid = root AND relkind = 'm'))
+    'published', jsonb_build_object(root, @mirror@.materialized_stamp(root))
       || (SELECT coalesce(jsonb_object_agg(relation, id::bigint), '{}') FROM @mirror@.memberships(parts)),
     'attached', (SELECT coalesce(jsonb_object_agg(inhrelid, xmin::text::bigint), '{}')
       FROM pg_inherits WHERE inhrelid = ANY (parts) AND inhrelid <> root),

@@ -60,12 +60,13 @@ SET
 SET
   jit = off AS $$
 BEGIN RETURN (SELECT jsonb_agg(found_row) FROM pg_rewrite, LATERAL (
-  SELECT c.oid AS id, c.xmin AS stamp, c.xmax AS replacer FROM pg_class c WHERE c.oid = ev_class AND relkind = 'm' AND c.xmax <> '0' OFFSET 0) found_row
+  SELECT c.oid AS id, @mirror@.row_stamp(c.xmin, c.ctid) AS stamp, c.xmax AS replacer
+  FROM pg_class c WHERE c.oid = ev_class AND relkind = 'm' AND c.xmax <> '0' OFFSET 0) found_row
   WHERE ev_class >= 16384);
 END $$;
 
--- A grant or other DDL covers the trace of a refresh that fired no event trigger, so the first in each transaction
--- says which stamp it found. That is none if its own transaction wrote that unseen, or another came in between while it waited.
+-- A grant or other DDL covers the trace of a refresh that fired no event trigger, so each statement says which stamp
+-- it found and which it left. It found none if another transaction came in between while it waited.
 CREATE OR REPLACE FUNCTION @mirror@.announce_restamps (replaced jsonb) RETURNS void LANGUAGE plpgsql STRICT
 SET
   search_path = pg_catalog,
@@ -79,8 +80,7 @@ DECLARE restamped oid[] := @mirror@.restamped_materialized();
 BEGIN
   IF @mirror@.is_own_ddl() OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.emit(json_build_object('kind', 'restamped', 'oid', id::bigint,
-    'found', CASE WHEN replacer = ANY (own) AND stamp <> ALL (own) THEN stamp::text::bigint ELSE 0 END))
-  FROM jsonb_to_recordset(replaced) found_row(id oid, stamp xid, replacer xid)
-  WHERE id = ANY (restamped) AND @mirror@.obstacle(id) IS NULL
-    AND (stamp <> ALL (own) OR NOT EXISTS (SELECT FROM @mirror@.receipts WHERE writer = pg_current_xact_id() AND relation = id::bigint));
+    'found', CASE WHEN replacer = ANY (own) THEN stamp ELSE 0 END, 'left', @mirror@.materialized_stamp(id)))
+  FROM jsonb_to_recordset(replaced) found_row(id oid, stamp bigint, replacer xid)
+  WHERE id = ANY (restamped) AND @mirror@.obstacle(id) IS NULL AND stamp <> @mirror@.materialized_stamp(id);
 END $$;

@@ -42,6 +42,20 @@ BEGIN
   RETURN answer.plan_id;
 END $$;
 
+-- A transaction becomes visible, then trips the wires, and then gives up its locks. These have ended for this snapshot,
+-- and still hold locks that only DDL takes. A session's oldest id is that of its transaction, and the rest are subtransactions.
+CREATE OR REPLACE FUNCTION @mirror@.ending_ddl (seen pg_snapshot) RETURNS SETOF xid LANGUAGE plpgsql AS $$
+DECLARE unborn bigint := pg_snapshot_xmax(seen)::text;
+  here oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+BEGIN RETURN QUERY
+  SELECT id FROM (
+    SELECT (array_agg(transactionid ORDER BY age(transactionid) DESC) FILTER (WHERE locktype = 'transactionid'))[1] FROM pg_locks
+    WHERE granted AND CASE WHEN locktype = 'transactionid' THEN mode = 'ExclusiveLock' WHEN locktype = 'relation' AND database = here
+      THEN mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock') AND (mode <> 'RowExclusiveLock' OR relation < 16384) END
+    GROUP BY virtualtransaction HAVING bool_or(locktype = 'relation')) holders(id)
+  WHERE pg_visible_in_snapshot((unborn + (id::text::bigint - unborn)::bit(32)::int)::text::xid8, seen);
+END $$;
+
 -- For each table on these wires, or on any, a number that changes with its definition or its partitions'.
 CREATE OR REPLACE FUNCTION @mirror@.table_versions (wires int[]) RETURNS TABLE (root bigint, version bigint, wire int) LANGUAGE sql STABLE AS $$
   WITH tables AS MATERIALIZED (SELECT * FROM @mirror@.watched() w WHERE wires IS NULL OR w.wire = ANY (wires)),
@@ -86,6 +100,14 @@ BEGIN RETURN (
   FROM pg_class WHERE oid = root AND relkind <> 'v' LIMIT 1);
 END $$;
 
+-- The same for a view, with the transaction that wrote its query.
+CREATE OR REPLACE FUNCTION @mirror@.view_layout (id oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (
+  SELECT jsonb_build_object('name', relname, 'stamp', (SELECT xmin::text::bigint FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN' LIMIT 1),
+    'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum))
+  FROM pg_class WHERE oid = id AND relkind = 'v' LIMIT 1);
+END $$;
+
 -- Counts the statements that are under way at an event. Another event trigger may run one within another.
 CREATE OR REPLACE FUNCTION @mirror@.depth_at (event text) RETURNS int LANGUAGE plpgsql
 SET
@@ -98,7 +120,42 @@ BEGIN
   RETURN depth;
 END $$;
 
--- By oid, these tables as the snapshot of the caller has them. Within another statement it shows changes that no notice has
+-- The rows of the catalog that define a relation, by part. Its type has its name too, and TRUNCATE and the like leave that alone.
+CREATE OR REPLACE FUNCTION @mirror@.defining_rows (id oid) RETURNS TABLE (part text, writer xid, replacer xid) LANGUAGE sql STABLE AS $$
+  SELECT 'class', xmin, xmax FROM pg_class WHERE oid = id
+  UNION ALL SELECT 'name', xmin, xmax FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = id LIMIT 1)
+  UNION ALL SELECT 'key', xmin, xmax FROM pg_constraint WHERE conrelid = id AND contype = 'p'
+  UNION ALL SELECT 'query', xmin, xmax FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN'
+  UNION ALL SELECT attnum::text, xmin, xmax FROM pg_attribute WHERE attrelid = id AND attnum > 0
+$$;
+
+-- Rows carry only the low half of a transaction's id.
+CREATE OR REPLACE FUNCTION @mirror@.status_of (id xid) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE own bigint := pg_current_xact_id()::text;
+BEGIN
+  RETURN pg_xact_status((own + (id::text::bigint - own)::bit(32)::int)::text::xid8);
+-- A row that several have locked has another kind of id.
+EXCEPTION WHEN data_exception THEN
+  RETURN NULL;
+END $$;
+
+-- A statement's snapshot is from before its wait for a lock. These transactions committed meanwhile, and it has overwritten their work.
+CREATE OR REPLACE FUNCTION @mirror@.overwritten (id oid, replacers jsonb, last_column int) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE own xid[];
+BEGIN
+  IF replacers = 'null' THEN RETURN '{}'; END IF;
+  own := @mirror@.own_transactions();
+  RETURN ARRAY(SELECT DISTINCT value::bigint FROM jsonb_each_text(replacers) WHERE CASE
+    WHEN value::xid = ANY (own) THEN false
+    WHEN @mirror@.status_of(value::xid) IS DISTINCT FROM 'committed' THEN false
+    WHEN NOT @mirror@.still_exists(id) THEN true
+    WHEN key <> 'class' THEN (SELECT bool_or(writer = ANY (own)) FROM @mirror@.defining_rows(id) WHERE part = key) IS NOT FALSE
+    -- A column that the snapshot lacks, and that this statement did not add.
+    ELSE EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND attnum > last_column AND xmin = ANY (own)
+      AND (attisdropped OR NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = id AND c.xmin = ANY (own)))) END);
+END $$;
+
+-- By oid, these tables and views as the snapshot of the caller has them. Within another statement it shows changes that no notice has
 -- told of yet, so they get no origin.
 CREATE OR REPLACE FUNCTION @mirror@.as_found (tables oid[], depth int) RETURNS jsonb LANGUAGE plpgsql STABLE
 SET
@@ -109,8 +166,11 @@ SET
 SET
   jit = off AS $$
 BEGIN RETURN (
-  SELECT jsonb_object_agg(id, jsonb_build_object('layout', layout, 'files', @mirror@.files_of(id), 'origin', CASE WHEN depth = 1 THEN @mirror@.origin(id) END))
-  FROM (SELECT DISTINCT unnest(tables)) named(id), @mirror@.layout(id, '{}') layout WHERE layout IS NOT NULL);
+  SELECT jsonb_object_agg(id, jsonb_build_object('layout', layout, 'files', @mirror@.files_of(id), 'origin', CASE WHEN depth = 1 THEN @mirror@.origin(id) END,
+    'view', view, 'replacers', (SELECT jsonb_object_agg(part, replacer) FROM @mirror@.defining_rows(id)
+      WHERE replacer <> '0' AND replacer <> xid(pg_current_xact_id()))))
+  FROM (SELECT DISTINCT unnest(tables)) named(id), @mirror@.layout(id, '{}') layout, @mirror@.view_layout(id) view
+  WHERE layout IS NOT NULL OR view IS NOT NULL);
 END $$;
 
 -- A statement overwrites what would show DDL that went unseen before it, so this keeps that. See UnseenDdl.
@@ -124,8 +184,13 @@ SET
   jit = off AS $$
 BEGIN
   INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), key::bigint,
-    CASE WHEN value -> 'origin' <> 'null' AND @mirror@.is_convertible(value::text) THEN value - 'files' ELSE 'null' END
-  FROM jsonb_each(tables) WHERE value -> 'layout' IS DISTINCT FROM @mirror@.layout(key::oid, '{}');
+    CASE WHEN value -> 'origin' <> 'null' AND @mirror@.is_convertible(value::text) THEN value - '{files,view,replacers}'::text[] ELSE 'null' END
+  FROM jsonb_each(tables) WHERE value -> 'view' = 'null' AND value -> 'layout' IS DISTINCT FROM @mirror@.layout(key::oid, '{}');
+  INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), -key::bigint,
+    jsonb_build_object('overwritten', overwritten, 'view', CASE WHEN 'null' NOT IN (value -> 'view', value -> 'origin')
+      AND @mirror@.is_convertible(value::text) THEN (value -> 'view') || jsonb_build_object('origin', value -> 'origin') END)
+  FROM jsonb_each(tables), @mirror@.overwritten(key::oid, value -> 'replacers', (value #>> '{layout,last_column_number}')::int)
+  WHERE overwritten <> '{}' OR value -> 'view' <> 'null';
   -- Other notices tell which files they found. No message ends at the place of these receipts, so they vouch for none.
   INSERT INTO @mirror@.receipts (writer, place, relation, subtransaction, files)
   SELECT pg_current_xact_id(), pg_current_wal_insert_lsn() - 1, key::bigint, xid(pg_current_xact_id()),

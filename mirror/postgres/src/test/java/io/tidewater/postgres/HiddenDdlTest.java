@@ -1,0 +1,239 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Slow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** DDL that fires no event trigger, and whose trace in the catalog is faint or overwritten before capture looks. */
+@Slow
+class HiddenDdlTest extends OnEachVersion {
+    private static final String TABLE =
+            "CREATE TABLE # (id int PRIMARY KEY, b int NOT NULL, c int); INSERT INTO # VALUES (1, 2, 3)";
+    private static final String PARTED = """
+            CREATE TABLE # (id int PRIMARY KEY, c int) PARTITION BY LIST (id); CREATE TABLE #_1 PARTITION OF # DEFAULT;
+            INSERT INTO # VALUES (1, 1)""";
+    private static final String UPDATE_WHILE_UNLOGGED =
+            "ALTER TABLE #_1 SET UNLOGGED; UPDATE # SET c = 2; ALTER TABLE #_1 SET LOGGED";
+    private static final String SWAP =
+            "ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c; ALTER TABLE # RENAME x TO b";
+    private static final String REKEY = "ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (%s)";
+
+    private record Pair(String first, String second) {}
+
+    @BeforeEach
+    void sampleNoRows() {
+        rig.set("source.audit_interval", "1h");
+        rig.sql("CREATE TABLE marks (id int)");
+    }
+
+    @Test
+    void ddlThatWaitedForTheLockHidesNothing() throws Exception {
+        Map<String, Pair> cases = Map.of(
+                "rewritten", new Pair("ALTER TABLE # ALTER c TYPE int USING c * 100", "DROP TABLE #"),
+                "grown", new Pair("ALTER TABLE # ADD d int", "DROP TABLE #"),
+                "widened", new Pair("ALTER TABLE # ADD d int", "ALTER TABLE # DROP d"),
+                "renamed", new Pair("ALTER TABLE # RENAME c TO x", "ALTER TABLE # RENAME x TO c"),
+                "swapped", new Pair(SWAP, "ALTER TABLE # DROP b, DROP c"),
+                "rekeyed", new Pair(REKEY.formatted("b"), REKEY.formatted("id")),
+                "parted", new Pair("LOCK #; " + UPDATE_WHILE_UNLOGGED, "DROP TABLE #_1"));
+        cases.keySet().forEach(name -> rig.sql((name.equals("parted") ? PARTED : TABLE).replace("#", name)));
+        rig.expectRepairs();
+        startAndFallBehind();
+        Map<String, Long> between = new HashMap<>();
+        for (var each : cases.entrySet()) {
+            Pair pair = each.getValue();
+            between.put(each.getKey(), queue(each.getKey(), rig.asUnannounced(pair.first()), pair.second()));
+        }
+        catchUp();
+
+        assertThat(cases.keySet())
+                .filteredOn(name -> servedAt(between.get(name)).contains(name))
+                .isEmpty();
+    }
+
+    @Test
+    void ordinaryStatementsInTheQueueOfALockCopyNothingAndCloseNothingAfterwards() throws Exception {
+        Map<String, Pair> cases = Map.of(
+                "reloaded", new Pair("TRUNCATE #", "ALTER TABLE # ADD d int"),
+                "clustered", new Pair("CLUSTER # USING #_pkey", "ALTER TABLE # RENAME TO moved"),
+                "widened", new Pair("ALTER TABLE # ADD d int", "ALTER TABLE # ADD e int"),
+                "renamed", new Pair("ALTER TABLE # RENAME b TO x", "ALTER TABLE # RENAME c TO y"),
+                "same", new Pair("ALTER TABLE # RENAME c TO x", "ALTER TABLE # RENAME x TO y"));
+        cases.keySet().forEach(name -> rig.sql(TABLE.replace("c int", "c text").replace("#", name)));
+        Snapshot before = startAndFallBehind();
+        List<Long> outside = new ArrayList<>(List.of(mark()));
+        Map<String, Long> between = new HashMap<>();
+        for (var each : cases.entrySet()) {
+            Pair pair = each.getValue();
+            between.put(each.getKey(), queue(each.getKey(), pair.first(), pair.second()));
+            outside.add(rig.endOfLog());
+        }
+
+        assertThat(ids(catchUp())).isEqualTo(ids(before));
+        assertThat(outside).allSatisfy(place -> assertThat(servedAt(place)).hasSize(cases.size() + 1));
+        between.remove("same");
+        between.forEach((name, place) -> assertThat(servedAt(place)).contains(name));
+    }
+
+    @Test
+    void ddlOnAMaterializedViewHidesNoRefreshLaterInItsTransaction() {
+        String grant = "GRANT SELECT ON # TO PUBLIC";
+        Map<String, Pair> cases = Map.of(
+                "granted", new Pair(grant, ""),
+                "immediate", new Pair("SET CONSTRAINTS ALL IMMEDIATE; " + grant, ""),
+                "renamed", new Pair("ALTER TABLE # RENAME b TO x", ""),
+                "between", new Pair(grant, "ALTER TABLE # RENAME TO aside; ALTER TABLE aside RENAME TO #"),
+                "tuned", new Pair("ALTER TABLE # SET (fillfactor = 90)", grant));
+        rig.sql(TABLE.replace("#", "t"));
+        cases.keySet()
+                .forEach(name -> rig.sql("CREATE MATERIALIZED VIEW # AS TABLE t; CREATE UNIQUE INDEX ON # (id)"
+                        .replace("#", "m_" + name)));
+        rig.expectRepairs();
+        startAndFallBehind();
+        rig.sql("UPDATE t SET c = 4");
+        String refresh = rig.asUnannounced("REFRESH MATERIALIZED VIEW CONCURRENTLY #");
+        Map<String, Long> after = new HashMap<>();
+        cases.forEach((name, it) -> {
+            rig.sql(String.join(";", "BEGIN", it.first(), refresh, it.second(), "COMMIT")
+                    .replace("#", "m_" + name));
+            after.put("m_" + name, rig.endOfLog());
+        });
+        rig.startCapture();
+        rig.settled();
+
+        assertThat(after.keySet())
+                .filteredOn(name -> servedAt(after.get(name)).contains(name))
+                .isEmpty();
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aTableIsNotServedUnderNamesThatItHasGivenUpAndIsNotCopiedForThat() {
+        String tune = "ALTER TABLE # SET (fillfactor = 90)";
+        Map<String, Pair> cases = Map.of(
+                "renamed", new Pair("ALTER TABLE # RENAME TO #_2", ""),
+                "moved", new Pair("ALTER TABLE # SET SCHEMA aside", ""),
+                "relabelled", new Pair("ALTER TABLE # RENAME c TO x", ""),
+                "widened", new Pair("ALTER TABLE # RENAME c TO x", "ALTER TABLE # ADD d int"),
+                "required", new Pair("ALTER TABLE # RENAME c TO x", "ALTER TABLE # ALTER x SET NOT NULL"),
+                "tuned", new Pair("ALTER TABLE # RENAME TO #_2", tune.replace("#", "#_2")));
+        rig.sql("CREATE SCHEMA aside");
+        cases.keySet().forEach(name -> rig.sql(TABLE.replace("#", name)));
+        Snapshot before = startAndFallBehind();
+        cases.forEach((name, it) -> rig.unannounced(it.first().replace("#", name)));
+        long between = mark();
+        cases.forEach((name, it) -> rig.sql(it.second().replace("#", name)));
+        rig.startCapture();
+        rig.settled();
+
+        assertThat(servedAt(between)).containsExactly("marks");
+        assertThat(ids(rig.assertMirrored())).isEqualTo(ids(before));
+    }
+
+    @Test
+    void theRemovalOfAPartitionDoesNotHideThatItWasUnlogged() {
+        assertUnloggedIsNotHiddenBy(
+                Map.of("dropped", "DROP TABLE #_1", "detached", "ALTER TABLE # DETACH PARTITION #_1"));
+    }
+
+    @Test
+    void theTruncationOfAPartitionDoesNotHideThatItWasUnlogged() {
+        assertUnloggedIsNotHiddenBy(Map.of("emptied", "TRUNCATE #_1", "whole", "TRUNCATE #"));
+    }
+
+    @Test
+    void laterDdlOnAViewDoesNotHideThatItWasChanged() {
+        String replace = "CREATE OR REPLACE VIEW # AS SELECT %d AS n";
+        Map<String, Pair> cases = Map.of(
+                "replaced", new Pair(replace.formatted(2), replace.formatted(3)),
+                "dropped", new Pair(replace.formatted(2), "DROP VIEW #"),
+                "renamed", new Pair("ALTER VIEW # RENAME TO aside", "ALTER VIEW aside RENAME TO #"),
+                "sound", new Pair("", replace.formatted(2) + "; ALTER VIEW # RENAME n TO m; DROP VIEW #"));
+        cases.keySet().forEach(name -> rig.sql(replace.formatted(1).replace("#", name)));
+        startAndFallBehind();
+        cases.forEach((name, it) -> rig.unannounced(it.first().replace("#", name)));
+        long between = mark();
+        cases.forEach((name, it) -> rig.sql(it.second().replace("#", name)));
+        catchUp();
+
+        assertThat(servedAt(between)).as("what is served").containsExactlyInAnyOrder("marks", "sound");
+    }
+
+    private void assertUnloggedIsNotHiddenBy(Map<String, String> statements) {
+        statements.keySet().forEach(name -> rig.sql(PARTED.replace("#", name)));
+        rig.expectRepairs();
+        startAndFallBehind();
+        statements.keySet().forEach(name -> rig.unannounced(UPDATE_WHILE_UNLOGGED.replace("#", name)));
+        long between = mark();
+        statements.forEach((name, statement) -> rig.sql(statement.replace("#", name)));
+        catchUp();
+
+        assertThat(servedAt(between)).as("what is served").containsExactly("marks");
+    }
+
+    /** Commits the first while the second waits for its lock. Returns a place in the log between their commits. */
+    private long queue(String table, String first, String second) throws Exception {
+        try (var waiter = new OpenSession(rig);
+                var holder = new OpenSession(rig)) {
+            holder.run(first.replace("#", table));
+            var waiting = new FutureTask<>(() -> {
+                waiter.run(second.replace("#", table));
+                return true;
+            });
+            Thread.startVirtualThread(waiting);
+            Eventually.until("the second waits", () -> !rig.query(
+                            "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'")
+                    .isEmpty());
+            holder.run("COMMIT");
+            waiting.get();
+            long between = mark();
+            waiter.run("COMMIT");
+            return between;
+        }
+    }
+
+    private Snapshot startAndFallBehind() {
+        rig.start();
+        Snapshot mirror = rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        return mirror;
+    }
+
+    private Snapshot catchUp() {
+        rig.startCapture();
+        return rig.assertMirrored();
+    }
+
+    private long mark() {
+        rig.sql("INSERT INTO marks VALUES (1)");
+        return rig.endOfLog();
+    }
+
+    private static List<Integer> ids(Snapshot mirror) {
+        return mirror.tables().stream().map(TableSchema::id).sorted().toList();
+    }
+
+    private List<String> servedAt(long placeInLog) {
+        Snapshot then = rig.at(placeInLog);
+        return Stream.concat(
+                        then.tables().stream()
+                                .filter(table -> MirrorRig.isReadable(then, table))
+                                .map(TableSchema::name),
+                        SourceView.all(then.database()).stream()
+                                .filter(view -> view.definition().isPresent())
+                                .map(view -> view.heading().name()))
+                .toList();
+    }
+}
