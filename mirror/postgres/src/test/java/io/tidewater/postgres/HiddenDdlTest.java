@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -150,7 +151,77 @@ class HiddenDdlTest extends OnEachVersion {
 
     @Test
     void theTruncationOfAPartitionDoesNotHideThatItWasUnlogged() {
-        assertUnloggedIsNotHiddenBy(Map.of("emptied", "TRUNCATE #_1", "whole", "TRUNCATE #"));
+        assertUnloggedIsNotHiddenBy(
+                Map.of("emptied", "TRUNCATE #_1", "whole", "TRUNCATE #", "dropped", "TRUNCATE #_1; DROP TABLE #_1"));
+    }
+
+    @Test
+    void aTruncationDoesNotExplainALoadThatWasNotLogged() {
+        rig.sql(PARTED.replace("#", "t"));
+        rig.expectRepairs();
+        startAndFallBehind();
+        rig.unannounced(
+                "TRUNCATE t; ALTER TABLE t_1 SET UNLOGGED; INSERT INTO t VALUES (2, 2); ALTER TABLE t_1 SET LOGGED");
+        long loaded = rig.endOfLog();
+        rig.startCapture();
+        rig.settled();
+
+        assertThat(servedAt(loaded)).containsExactly("marks");
+        rig.assertMirrored();
+    }
+
+    @Test
+    void ordinaryTruncationsAndRemovalsOfPartitionsCloseNothing() throws Exception {
+        Map<String, Pair> cases = Map.of(
+                "twice", new Pair("TRUNCATE #_1; INSERT INTO # VALUES (2, 2); TRUNCATE #_1", "TRUNCATE #_1"),
+                "tuned", new Pair("ALTER TABLE #_1 SET (fillfactor = 90)", "TRUNCATE #"));
+        List<String> tables = List.of("twice", "tuned", "dropped", "detached", "emptied");
+        tables.forEach(name -> rig.sql(PARTED.replace("#", name)));
+        startAndFallBehind();
+        List<Long> places = new ArrayList<>(List.of(mark()));
+        for (var each : cases.entrySet()) {
+            places.add(queue(
+                    each.getKey(), each.getValue().first(), each.getValue().second()));
+        }
+        for (String statement : List.of(
+                "DROP TABLE dropped_1",
+                "ALTER TABLE detached DETACH PARTITION detached_1",
+                "TRUNCATE emptied_1",
+                "DROP TABLE emptied_1")) {
+            rig.sql(statement);
+            places.add(mark());
+        }
+        catchUp();
+
+        assertThat(places).allSatisfy(place -> assertThat(servedAt(place)).containsAll(tables));
+    }
+
+    /** No statement can stop a process between its commit and the release of its locks, so the snapshot runs ahead instead. */
+    @Test
+    void ddlCountsAsEndingOnceItIsVisibleAndUntilItHasGivenUpItsLocks() throws Exception {
+        rig.sql(TABLE.replace("#", "t"));
+        rig.install();
+        String ending = "SELECT " + SourceDatabase.of(rig.config()).name() + ".ending_ddl(%s)";
+        try (var ddl = new OpenSession(rig);
+                var writer = new OpenSession(rig)) {
+            ddl.run("SAVEPOINT s", rig.asUnannounced("ALTER TABLE t RENAME c TO x"));
+            writer.run("INSERT INTO marks VALUES (1)");
+            String ahead = "'%s:%1$s:'"
+                    .formatted(rig.query("SELECT pg_current_xact_id()").getFirst());
+
+            List<String> ids = rig.query("""
+                    SELECT query ~ 'INSERT', backend_xid FROM pg_stat_activity
+                    WHERE datname = current_database() AND state = 'idle in transaction'""").stream()
+                    .map(row -> row.substring("f|".length()))
+                    .toList();
+
+            assertThat(rig.query(ending.formatted("pg_current_snapshot()"))).doesNotContainAnyElementsOf(ids);
+            assertThat(rig.query(ending.formatted(ahead)))
+                    .contains(ids.getFirst())
+                    .doesNotContain(ids.getLast());
+            ddl.run("COMMIT");
+            assertThat(rig.query(ending.formatted(ahead))).doesNotContainAnyElementsOf(ids);
+        }
     }
 
     @Test
@@ -193,9 +264,11 @@ class HiddenDdlTest extends OnEachVersion {
                 return true;
             });
             Thread.startVirtualThread(waiting);
-            Eventually.until("the second waits", () -> !rig.query(
-                            "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'")
-                    .isEmpty());
+            Eventually.until(
+                    "the second waits",
+                    () -> !rig.query(
+                                    "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'")
+                            .isEmpty());
             holder.run("COMMIT");
             waiting.get();
             long between = mark();

@@ -43,12 +43,9 @@ final class Covers {
     static Covers awaited(Receipts receipts, long endOfCommit) {
         Map<Long, Long> places = receipts.firstPlaces();
         var covers = new Covers((writer, end) -> receipts.isAwaited(places.getOrDefault(writer, 0L), end));
-        receipts.link()
-                .query("""
+        receipts.link().query("""
                         SELECT xid(writer)::text::bigint, relation, CASE WHEN relation < 0 THEN found::text ELSE '' END
-                        FROM @mirror@.findings ORDER BY place""",
-                        row -> new Row(row.getLong(1), row.getLong(2), row.getString(3)))
-                .stream()
+                        FROM @mirror@.findings WHERE found -> 'truncation' IS NULL ORDER BY place""", row -> new Row(row.getLong(1), row.getLong(2), row.getString(3))).stream()
                 .filter(row -> covers.isAwaited.test(row.writer(), endOfCommit))
                 .forEach(covers::add);
         return covers;

@@ -5,14 +5,14 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import com.google.common.primitives.Ints;
+import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.postgres.connection.SourceConnection;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.HashMap;
-import io.tidewater.base.Environment;
-import io.tidewater.base.RetryPolicy;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 

@@ -13,6 +13,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.schema.BriefClosures;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.SourceTable;
@@ -21,7 +22,6 @@ import io.tidewater.postgres.slot.MessageQueue;
 import io.tidewater.postgres.slot.SlotState;
 import java.time.Duration;
 import java.util.Collections;
-import io.tidewater.postgres.schema.BriefClosures;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +172,7 @@ final class UnseenDdl {
         BiPredicate<Long, List<Long>> wrote =
                 (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit);
         Supplier<Covers> covers = Suppliers.memoize(() -> Covers.awaited(receipts, endOfCommit));
+        Supplier<TruncatedFiles> truncated = Suppliers.memoize(() -> new TruncatedFiles(receipts.link()));
         for (long oid : oids) {
             Optional<MirroredTable> table = known(oid);
             List<Long> leaves = table.map(it -> it.source().leaves()).orElse(List.of());
@@ -187,14 +188,20 @@ final class UnseenDdl {
             if (table.isEmpty() || !catalog.files().knowsAll(leaves)) {
                 continue;
             }
-            Optional<FoundTable> earlier = Optional.ofNullable(putOff.containsKey(oid) ? found.get().get(oid) : null);
-            Optional<String> earlierDamage = earlier.flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
+            Optional<FoundTable> earlier =
+                    Optional.ofNullable(putOff.containsKey(oid) ? found.get().get(oid) : null);
+            Optional<String> earlierDamage =
+                    earlier.flatMap(it -> it.damage(table.get().source(), catalog.authorship()));
             Covers covered = putOff.containsKey(oid) ? covers.get() : Covers.NONE;
             SourceTable known = table.get().source();
-            closures.set(table.get(), Streams.concat(
-                    staleDescription(known, now, earlier, covered).stream(),
-                    covered.blindSpots(known).stream(),
-                    rewrittenBeforeLeaving(known, now, awaited, endOfCommit)).toList());
+            Set<Long> rewritten = rewrittenBesideTruncations(known, now, truncated, endOfCommit);
+            closures.set(
+                    table.get(),
+                    Streams.concat(
+                                    staleDescription(known, now, earlier, covered).stream(),
+                                    covered.blindSpots(known).stream(),
+                                    rewrittenBeforeLeaving(known, now, rewritten, awaited, endOfCommit))
+                            .toList());
             if (now != null && now.mayBeRefreshedUnseen(table.get().source(), wrote)) {
                 requests.announce(oid);
                 catalog.copyAgain(table.get(), MirrorCatalog.MAY_BE_REFRESHED);
@@ -204,7 +211,7 @@ final class UnseenDdl {
                 onDamage.accept(table.get(), earlierDamage.get());
             } else if (now == null) {
                 catalog.unexplainedFiles()
-                        .foundAtDrop(
+                        .foundRewritten(
                                 table.get(),
                                 withOtherFiles(
                                         table.get().source(),
@@ -216,16 +223,44 @@ final class UnseenDdl {
                                 damage -> onDamage.accept(table.get(), damage),
                                 () -> suspectRewrite(table.get(), now, endOfCommit));
             }
+            if (now != null) {
+                known(oid)
+                        .filter(it -> it.id() == table.get().id())
+                        .ifPresent(it -> catalog.unexplainedFiles()
+                                .foundRewritten(
+                                        it,
+                                        Sets.intersection(rewritten, now.files().keySet())));
+            }
         }
+    }
+
+    /** The truncated partitions whose truncations do not lead from the known file to the present one, or to one that DDL found. */
+    private Set<Long> rewrittenBesideTruncations(
+            SourceTable known, @Nullable Outline now, Supplier<TruncatedFiles> truncated, long endOfCommit) {
+        Map<Long, Long> present = now == null ? Map.of() : now.files();
+        return known.leaves().stream()
+                .filter(leaf -> leaf != known.oid() && !known.ties().toasts().containsKey(leaf))
+                .filter(leaf -> catalog.files().of(leaf) != present.getOrDefault(leaf, 0L))
+                .filter(leaf -> truncated
+                        .get()
+                        .descendants(leaf, catalog.files().of(leaf))
+                        .filter(files -> !files.contains(present.getOrDefault(leaf, 0L)))
+                        .filter(files ->
+                                receipts.foundByAwaitedDdl(files, endOfCommit).isEmpty())
+                        .isPresent())
+                .collect(Collectors.toSet());
     }
 
     /**
      * A table is served only while it is known to be as described: by what the next change of its layout found, or by the
      * catalog if there is none. A description mends all that this alone finds, so nothing is read again for it.
      */
-    private Optional<BriefClosures.Cause> staleDescription(SourceTable known, @Nullable Outline now, Optional<FoundTable> earlier, Covers covers) {
+    private Optional<BriefClosures.Cause> staleDescription(
+            SourceTable known, @Nullable Outline now, Optional<FoundTable> earlier, Covers covers) {
         boolean differs = earlier.map(FoundTable::layout)
-                .or(() -> Optional.ofNullable(now).filter(_ -> !covers.changeLayoutOf(known.oid())).map(Outline::layout))
+                .or(() -> Optional.ofNullable(now)
+                        .filter(_ -> !covers.changeLayoutOf(known.oid()))
+                        .map(Outline::layout))
                 .filter(it -> !it.hasNamesOf(known, catalog.authorship().schemaOf(known.oid())) || !it.hasKeyOf(known))
                 .isPresent();
         if (differs || (now != null && now.namesake().isEmpty() && !putOff.containsKey(known.oid()))) {
@@ -237,16 +272,25 @@ final class UnseenDdl {
 
     /** The partitions that are about to be dropped or detached, and had another file by then. They are closed until they go. */
     private Stream<BriefClosures.Cause> rewrittenBeforeLeaving(
-            SourceTable known, @Nullable Outline now, Multimap<Long, Long> awaited, long endOfCommit) {
+            SourceTable known,
+            @Nullable Outline now,
+            Set<Long> besideTruncations,
+            Multimap<Long, Long> awaited,
+            long endOfCommit) {
         List<Long> leaving = known.leaves().stream()
-                .filter(leaf -> now != null && !now.files().containsKey(leaf) && leaf != known.oid() && awaited.containsKey(leaf))
+                .filter(leaf -> now != null
+                        && !now.files().containsKey(leaf)
+                        && leaf != known.oid()
+                        && awaited.containsKey(leaf))
                 .toList();
         if (leaving.isEmpty()) {
             return Stream.empty();
         }
         Set<Long> rewritten = withOtherFiles(known, receipts.seenByAwaitedDdl(leaving, endOfCommit), endOfCommit);
-        Set<Long> truncated = truncations.among(Sets.difference(rewritten, known.ties().toasts().keySet()));
-        return Sets.difference(rewritten, truncated).stream().map(leaf -> new BriefClosures.Cause(leaf, _ -> true));
+        Set<Long> truncated = truncations.among(
+                Sets.difference(rewritten, known.ties().toasts().keySet()));
+        return Sets.difference(rewritten, Sets.difference(truncated, besideTruncations)).stream()
+                .map(leaf -> new BriefClosures.Cause(leaf, _ -> true));
     }
 
     private void suspectRewrite(MirroredTable table, Outline now, long endOfCommit) {

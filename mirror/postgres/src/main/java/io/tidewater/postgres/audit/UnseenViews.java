@@ -9,12 +9,12 @@ import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.Sightings;
 import io.tidewater.table.schema.SourceView;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashSet;
-import java.util.stream.Stream;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The part of {@link UnseenDdl} for views. */
 final class UnseenViews {
@@ -60,8 +60,10 @@ final class UnseenViews {
         Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
         Multimap<Long, Long> awaited = receipts.awaited(endOfCommit);
         Covers covers = awaited.isEmpty() ? Covers.NONE : Covers.awaited(receipts, endOfCommit);
-        Map<Long, FoundView> found = Maps.filterEntries(covers.firstViews(),
-                it -> !catalog.authorship().isOvertaken(it.getKey(), it.getValue().origin()));
+        Map<Long, FoundView> found = Maps.filterEntries(
+                covers.firstViews(),
+                it -> !catalog.authorship()
+                        .isOvertaken(it.getKey(), it.getValue().origin()));
         Map<Long, Long> stamps = new HashMap<>(Maps.transformValues(views, View::stamp));
         stamps.putAll(Maps.transformValues(found, FoundView::stamp));
         putOff.clear();
@@ -71,7 +73,8 @@ final class UnseenViews {
             View now = views.get(oid);
             FoundView earlier = found.get(oid);
             boolean replaced = Stream.concat(
-                            Stream.ofNullable(stamps.get(oid)).filter(it -> !it.equals(before.views().getOrDefault(oid, it))),
+                            Stream.ofNullable(stamps.get(oid))
+                                    .filter(it -> !it.equals(before.views().getOrDefault(oid, it))),
                             covers.overwritten(oid))
                     .anyMatch(writer -> !writers.get().contains(writer));
             boolean moved = earlier == null

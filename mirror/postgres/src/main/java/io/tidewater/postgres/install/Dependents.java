@@ -10,7 +10,7 @@ public final class Dependents {
     private static final String NAMES = """
             SELECT DISTINCT pg_describe_object(classid, objid, objsubid)
             FROM pg_namespace n, LATERAL (
-              SELECT tableoid, oid FROM pg_proc WHERE pronamespace = n.oid AND proname <> 'guard' AND proname <> 'on_ddl'
+              SELECT tableoid, oid FROM pg_proc WHERE pronamespace = n.oid AND proname NOT IN ('guard', 'on_ddl', 'on_truncate')
               UNION ALL SELECT tableoid, oid FROM pg_class WHERE relnamespace = n.oid
               UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = n.oid) own(catalog, object)
               JOIN pg_depend ON (refclassid, refobjid) = (catalog, object), pg_identify_object_as_address(classid, objid, 0)

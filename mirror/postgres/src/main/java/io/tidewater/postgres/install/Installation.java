@@ -60,6 +60,7 @@ public final class Installation {
             "describe",
             "announce",
             "outline",
+            "truncations",
             "views",
             "access",
             "functions",

@@ -59,7 +59,9 @@ public final class BriefClosures {
                 closures.remove(oid);
                 continue;
             }
-            closures.computeIfPresent(oid, (_, it) -> it.table() != table.id() || catalog.wasDoubtedAfter(table, it.revision()) ? null : it);
+            closures.computeIfPresent(
+                    oid,
+                    (_, it) -> it.table() != table.id() || catalog.wasDoubtedAfter(table, it.revision()) ? null : it);
             Set<Long> leaves = unknownLeaves(table.source(), endOfCommit);
             if (leaves.isEmpty()) {
                 open(table);
@@ -72,7 +74,9 @@ public final class BriefClosures {
     private Set<Long> unknownLeaves(SourceTable table, long endOfCommit) {
         return causes.getOrDefault(table.oid(), List.of()).stream()
                 .filter(cause -> cause.holds().test(endOfCommit))
-                .flatMap(cause -> cause.part() == table.oid() ? table.leaves().stream() : Stream.of(cause.part()).filter(table.leaves()::contains))
+                .flatMap(cause -> cause.part() == table.oid()
+                        ? table.leaves().stream()
+                        : Stream.of(cause.part()).filter(table.leaves()::contains))
                 .collect(toSet());
     }
 

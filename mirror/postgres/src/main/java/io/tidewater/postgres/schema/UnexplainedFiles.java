@@ -78,9 +78,11 @@ public final class UnexplainedFiles {
         catalog.doubt(table, closed);
     }
 
-    /** Nothing can be compared any more, so these leaves stay closed until the stream brings the table's drop. */
-    public void foundAtDrop(MirroredTable table, Set<Long> leaves) {
+    /** No truncation explains these leaves' files, so they stay closed until the table has been compared or dropped. */
+    public void foundRewritten(MirroredTable table, Set<Long> leaves) {
         if (!leaves.isEmpty()) {
+            maybeUnlogged.removeAll(leaves);
+            maybeTruncated.remove(table.id());
             catalog.doubt(table, leaves);
         }
     }

@@ -9,6 +9,7 @@ BEGIN
       ('EXECUTE', 'FUNCTION @mirror@.current_position()', 'PUBLIC'),
       -- A migration may create a table's triggers again, the guard among them.
       ('EXECUTE', 'FUNCTION @mirror@.guard()', 'PUBLIC'),
+      ('EXECUTE', 'FUNCTION @mirror@.on_truncate()', 'PUBLIC'),
       -- pg_dump locks and reads every table.
       ('SELECT', 'TABLE @mirror@.at_commit', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.commit_hook', 'PUBLIC'),
