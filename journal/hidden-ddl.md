@@ -21,8 +21,24 @@ A dropped table's files come the same way, so the search of `DROP TABLE`'s text 
 
 A finding counts only if its snapshot saw the last description's transaction. Otherwise two ordinary statements in one lock's queue would look like damage.
 
-**Left.** The snapshot is from before the statement's wait for its lock, so unseen DDL that commits during that wait is not in the finding. The older checks by writer and by file still hold there. They miss only a drop, or a change of the same name or key.
-`TRUNCATE` fires no event trigger, and leaves the same catalog whether or not the partition was unlogged for a while. A trigger on truncation in every partition could tell, and was not built.
+## What nobody can tell
+
+**Rule.** A relation is served only while it is known to be as described: by what the next statement found, or by the catalog if no statement has changed its layout. Otherwise it is closed.
+Where only its description is in doubt, it opens with the next one and is not read again (`BriefClosures`). That makes a false alarm so cheap that the rule needs no exceptions.
+
+A statement's snapshot is from before its wait for its lock. What committed meanwhile is not in the finding, but the rows that it replaced name it. If the statement then overwrote those rows, the table is closed between the two commits.
+
+| option | why not |
+|---|---|
+| Trust the other transaction if it has a notice | A row names only its first replacer, and unseen DDL may have been second in the queue. |
+| Compare or copy the table | Two runs of one migration would close a large table for minutes. |
+| Go by the row in `pg_class` | `TRUNCATE`, `CLUSTER` and grants write it too. The table's row in `pg_type` has its name, and they leave that alone. |
+
+`TRUNCATE` fires no event trigger, and leaves the same catalog whether or not a partition without large values was unlogged for a while. Such a partition now has a trigger that records the file found and the file made, and those must lead from the known file to the present one.
+Adding `TRUNCATE` to the guard would have saved a trigger. But the guard runs before the statement, and could not tell `TRUNCATE` from `TRUNCATE`, `SET UNLOGGED`, a load and `SET LOGGED`.
+
+**Left.** A partition without that trigger is judged as before, and its truncation can hide that it was unlogged. That is so under `source.guard=off`, which promises no active triggers, and for a partition that was being written to at each start since the upgrade.
+Closing such partitions at each truncation would fail reads in plain use, and waiting for the lock would hold up the upgrade.
 
 ## An unseen `USING`
 
@@ -40,4 +56,4 @@ New partitions note their files too. Before, a table whose partitions were all n
 
 A commit is in the log before other sessions see it, and for long if it waits for a synchronous standby. The look gave up after 2 s, and passed the commit on without its DDL. That gained nothing, since nothing is published before the standby has it. It now waits without a bound, and `status` says why.
 
-By reading, PostgreSQL sends a commit's invalidations just after it makes the commit visible. A backend that is descheduled between the two for capture's next two queries would have its DDL found one look later. Closing that needs `pg_locks` at each look, fifty times a second, which was judged too costly for the source.
+PostgreSQL sends a commit's invalidations just after it makes the commit visible, and only then gives up its locks. So each look first reads `pg_locks`, and waits for transactions that have ended and still hold a lock that only DDL takes. That took 0.1 ms on a server with three sessions, up to fifty times a second. It grows with the locks held, and the rest between looks grows with it.

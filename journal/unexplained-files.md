@@ -30,7 +30,7 @@ A table under doubt gets the `Gap` of a partition that is being copied. So chang
 
 Before it closes such a leaf, capture lets the queue fill to the end of the log (`ComingTruncations`). A full queue or 5 s end the wait, and the leaf is then closed until its truncation comes. The explained file is remembered, since a later notice may tell of it again. The table is still compared.
 
-**Left.** A partition without a table for large values that is both truncated and unlogged for a while, in either order, before capture has looked, is served until it has been compared. One whose truncation is in the stream before it is visible, as while it waits for a synchronous standby, is closed until then. A dropped table leaves nothing to look at, so its drop [keeps the files that it found](hidden-ddl.md).
+**Left.** A partition without a table for large values that is both truncated and unlogged for a while, in either order, before capture has looked, is served until it has been compared, unless [its trigger](hidden-ddl.md#what-nobody-can-tell) recorded the truncation. One whose truncation is in the stream before it is visible, as while it waits for a synchronous standby, is closed until then. A dropped table leaves nothing to look at, so its drop [keeps the files that it found](hidden-ddl.md).
 
 ## Irregular tables
 

@@ -7,6 +7,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -156,17 +157,33 @@ class HiddenDdlTest extends OnEachVersion {
     }
 
     @Test
-    void aTruncationDoesNotExplainALoadThatWasNotLogged() {
-        rig.sql(PARTED.replace("#", "t"));
-        rig.expectRepairs();
-        startAndFallBehind();
-        rig.unannounced(
-                "TRUNCATE t; ALTER TABLE t_1 SET UNLOGGED; INSERT INTO t VALUES (2, 2); ALTER TABLE t_1 SET LOGGED");
-        long loaded = rig.endOfLog();
-        rig.startCapture();
-        rig.settled();
+    @KnownBug(value = "Without the guard no trigger records a truncation's files", failsWith = "what is served")
+    void withoutTheGuardATruncationDoesNotHideThatAPartitionWasUnlogged() {
+        rig.set("source.guard", "off");
+        assertUnloggedIsNotHiddenBy(Map.of("emptied", "TRUNCATE #_1"));
+    }
 
-        assertThat(servedAt(loaded)).containsExactly("marks");
+    @Test
+    void aTruncationDoesNotExplainALoadThatWasNotLogged() {
+        rig.sql(PARTED.replace("#", "t"), PARTED.replace("#", "altered"));
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
+        String load = rig.asUnannounced(
+                "TRUNCATE #; ALTER TABLE #_1 SET UNLOGGED; INSERT INTO # VALUES (2, 2); ALTER TABLE #_1 SET LOGGED");
+        rig.sql((load + "; ALTER TABLE #_1 SET (fillfactor = 90)").replace("#", "altered"));
+        assertLoadedOrClosed("altered");
+        rig.sql(load.replace("#", "t"));
+        assertLoadedOrClosed("t");
+    }
+
+    private void assertLoadedOrClosed(String table) {
+        long loaded = rig.endOfLog();
+        rig.settled();
+        if (servedAt(loaded).contains(table)) {
+            Snapshot then = rig.at(loaded);
+            assertThat(MirrorRig.rows(then, MirrorRig.table(then, table))).containsExactly("2|2");
+        }
         rig.assertMirrored();
     }
 
@@ -240,6 +257,18 @@ class HiddenDdlTest extends OnEachVersion {
         catchUp();
 
         assertThat(servedAt(between)).as("what is served").containsExactlyInAnyOrder("marks", "sound");
+    }
+
+    @Test
+    void aNoticeVouchesOnlyForTheQueryThatItTellsOf() {
+        rig.sql("CREATE VIEW v AS SELECT 1 n; CREATE VIEW w AS SELECT 1 n");
+        startAndFallBehind();
+        rig.sql("CREATE OR REPLACE VIEW v AS SELECT 2 n; "
+                + rig.asUnannounced("CREATE OR REPLACE VIEW v AS SELECT 3 n; CREATE OR REPLACE VIEW w AS SELECT 3 n"));
+        long replaced = rig.endOfLog();
+        catchUp();
+
+        assertThat(servedAt(replaced)).containsExactly("marks");
     }
 
     private void assertUnloggedIsNotHiddenBy(Map<String, String> statements) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.schema.BriefClosures;
 import io.tidewater.postgres.schema.SourceTable;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,12 +42,15 @@ final class Covers {
     }
 
     /** Comes after {@link Receipts#awaited}. */
-    static Covers awaited(Receipts receipts, long endOfCommit) {
+    static Covers awaited(Receipts receipts, Collection<Long> relations, long endOfCommit) {
         Map<Long, Long> places = receipts.firstPlaces();
         var covers = new Covers((writer, end) -> receipts.isAwaited(places.getOrDefault(writer, 0L), end));
-        receipts.link().query("""
+        receipts
+                .link()
+                .query("""
                         SELECT xid(writer)::text::bigint, relation, CASE WHEN relation < 0 THEN found::text ELSE '' END
-                        FROM @mirror@.findings WHERE found -> 'truncation' IS NULL ORDER BY place""", row -> new Row(row.getLong(1), row.getLong(2), row.getString(3))).stream()
+                        FROM @mirror@.findings WHERE abs(relation) = ANY (?::bigint[]) AND found -> 'truncation' IS NULL ORDER BY place""", row -> new Row(row.getLong(1), row.getLong(2), row.getString(3)), Longs.toArray(relations))
+                .stream()
                 .filter(row -> covers.isAwaited.test(row.writer(), endOfCommit))
                 .forEach(covers::add);
         return covers;
@@ -67,9 +72,9 @@ final class Covers {
         return changedLayouts.contains(table);
     }
 
-    /** By oid, each view as the first statement found it. */
-    Map<Long, FoundView> firstViews() {
-        return firstViews;
+    /** A view as the first statement found it. */
+    Optional<FoundView> firstView(long oid) {
+        return Optional.ofNullable(firstViews.get(oid));
     }
 
     Stream<Long> overwritten(long relation) {

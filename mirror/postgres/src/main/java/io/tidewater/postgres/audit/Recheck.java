@@ -117,7 +117,7 @@ final class Recheck implements AutoCloseable {
         status = catalog.unproven().stream()
                 .filter(table -> !table.unverified().isEmpty())
                 .map(table ->
-                        "%s has a new file, as after VACUUM FULL. Reads of it fail until it has been compared with the source."
+                        "%s has a new file, as after VACUUM FULL, or may have been altered unannounced. Reads of it fail until it has been checked against the source."
                                 .formatted(table.source()))
                 .toList();
     }

@@ -94,7 +94,26 @@ final class UnseenDdl {
     void beforeCommit(int transaction, long endOfCommit) {
         truncations.reached(endOfCommit);
         examine(transaction, endOfCommit);
+        checkOwnTruncations();
         closures.beforeCommit(endOfCommit);
+    }
+
+    private void checkOwnTruncations() {
+        List<UnexplainedFiles.Replacement> replacements =
+                catalog.unexplainedFiles().describedAfterTruncation();
+        if (replacements.isEmpty()) {
+            return;
+        }
+        var truncated = new TruncatedFiles(receipts.link());
+        for (UnexplainedFiles.Replacement it : replacements) {
+            if (truncated
+                    .descendants(it.leaf(), it.former())
+                    .filter(files -> !files.contains(it.file()))
+                    .isPresent()) {
+                catalog.find(it.leaf())
+                        .ifPresent(table -> catalog.unexplainedFiles().foundRewritten(table, Set.of(it.leaf())));
+            }
+        }
     }
 
     private void examine(int transaction, long endOfCommit) {
@@ -171,7 +190,7 @@ final class UnseenDdl {
                 Suppliers.memoize(() -> FoundTable.of(receipts.link(), oids, catalog.authorship()));
         BiPredicate<Long, List<Long>> wrote =
                 (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit);
-        Supplier<Covers> covers = Suppliers.memoize(() -> Covers.awaited(receipts, endOfCommit));
+        Supplier<Covers> covers = Suppliers.memoize(() -> Covers.awaited(receipts, withLeaves(oids), endOfCommit));
         Supplier<TruncatedFiles> truncated = Suppliers.memoize(() -> new TruncatedFiles(receipts.link()));
         for (long oid : oids) {
             Optional<MirroredTable> table = known(oid);
@@ -323,6 +342,15 @@ final class UnseenDdl {
         return leaves.stream()
                 .filter(leaf -> Collections.disjoint(marks.apply(leaf), found))
                 .collect(Collectors.toSet());
+    }
+
+    private List<Long> withLeaves(Set<Long> oids) {
+        return Stream.concat(
+                        oids.stream(),
+                        oids.stream()
+                                .flatMap(oid -> known(oid).stream())
+                                .flatMap(table -> table.source().leaves().stream()))
+                .toList();
     }
 
     private Optional<MirroredTable> known(long oid) {

@@ -1,8 +1,12 @@
 package io.tidewater.postgres.audit;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.schema.MirrorCatalog;
@@ -12,9 +16,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** The part of {@link UnseenDdl} for views. */
 final class UnseenViews {
@@ -32,8 +36,8 @@ final class UnseenViews {
     private final Receipts receipts;
     private final Copier.Requests requests;
 
-    /** The places of the notices after which the views must be judged again. */
-    private final Set<Long> putOff = new HashSet<>();
+    /** By a view's oid, the places of the notices after which it must be judged again. */
+    private final Multimap<Long, Long> putOff = HashMultimap.create();
 
     UnseenViews(MirrorCatalog catalog, Receipts receipts, Copier.Requests requests) {
         this.catalog = catalog;
@@ -41,50 +45,77 @@ final class UnseenViews {
         this.requests = requests;
     }
 
+    /** Judges all views. */
+    void check(long endOfCommit) {
+        Map<Long, View> views = read("true");
+        Set<Long> oids = new HashSet<>(
+                Sets.union(views.keySet(), catalog.sightings().views().keySet()));
+        SourceView.all(catalog.database()).forEach(known -> oids.add(known.oid()));
+        judge(oids, views, endOfCommit);
+    }
+
+    /** Judges those for which a notice has come. */
     void resume(long endOfCommit) {
-        if (!putOff.stream().allMatch(place -> receipts.isAwaited(place, endOfCommit))) {
-            check(endOfCommit);
+        Set<Long> due = Set.copyOf(Multimaps.filterValues(putOff, place -> !receipts.isAwaited(place, endOfCommit))
+                .keySet());
+        if (!due.isEmpty()) {
+            judge(due, read("id = ANY (?::bigint[])", (Object) Longs.toArray(due)), endOfCommit);
         }
     }
 
-    void check(long endOfCommit) {
-        Sightings before = catalog.sightings();
-        Map<Long, View> views = new HashMap<>();
-        receipts.link()
-                .query(
-                        "SELECT * FROM @mirror@.view_outlines() v WHERE @mirror@.is_convertible(v::text)",
-                        row -> new View(
-                                row.getLong(1), row.getLong(2), row.getString(3), row.getString(4), List.of((String[])
-                                        row.getArray(5).getArray())))
-                .forEach(view -> views.put(view.oid(), view));
-        Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
+    private Map<Long, View> read(String condition, Object... parameters) {
+        return Maps.uniqueIndex(
+                receipts.link()
+                        .query(
+                                "SELECT * FROM @mirror@.view_outlines() v WHERE " + condition
+                                        + " AND @mirror@.is_convertible(v::text)",
+                                row -> new View(
+                                        row.getLong(1),
+                                        row.getLong(2),
+                                        row.getString(3),
+                                        row.getString(4),
+                                        List.of((String[]) row.getArray(5).getArray())),
+                                parameters),
+                View::oid);
+    }
+
+    /** A view for which DDL is on its way is judged as that found it. */
+    private void judge(Set<Long> oids, Map<Long, View> views, long endOfCommit) {
         Multimap<Long, Long> awaited = receipts.awaited(endOfCommit);
-        Covers covers = awaited.isEmpty() ? Covers.NONE : Covers.awaited(receipts, endOfCommit);
-        Map<Long, FoundView> found = Maps.filterEntries(
-                covers.firstViews(),
-                it -> !catalog.authorship()
-                        .isOvertaken(it.getKey(), it.getValue().origin()));
-        Map<Long, Long> stamps = new HashMap<>(Maps.transformValues(views, View::stamp));
-        stamps.putAll(Maps.transformValues(found, FoundView::stamp));
-        putOff.clear();
-        covers.firstViews().keySet().forEach(oid -> putOff.addAll(awaited.get(oid)));
-        for (SourceView known : SourceView.all(catalog.database())) {
-            long oid = known.oid();
-            View now = views.get(oid);
-            FoundView earlier = found.get(oid);
-            boolean replaced = Stream.concat(
-                            Stream.ofNullable(stamps.get(oid))
-                                    .filter(it -> !it.equals(before.views().getOrDefault(oid, it))),
-                            covers.overwritten(oid))
-                    .anyMatch(writer -> !writers.get().contains(writer));
-            boolean moved = earlier == null
-                    ? (now == null || !now.hasNamesOf(known.heading())) && !awaited.containsKey(oid)
-                    : !earlier.hasNamesOf(known.heading(), catalog.authorship().schemaOf(oid));
-            if (replaced || moved) {
+        Set<Long> changing = Sets.intersection(oids, awaited.keySet());
+        Covers covers = changing.isEmpty() ? Covers.NONE : Covers.awaited(receipts, changing, endOfCommit);
+        Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
+        Map<Long, Long> sightings = new HashMap<>(catalog.sightings().views());
+        for (long oid : oids) {
+            putOff.replaceValues(oid, awaited.get(oid));
+            Optional<View> now = Optional.ofNullable(views.get(oid));
+            Optional<FoundView> earlier =
+                    covers.firstView(oid).filter(it -> !catalog.authorship().isOvertaken(oid, it.origin()));
+            Optional<Long> stamp = earlier.map(FoundView::stamp).or(() -> now.map(View::stamp));
+            Long formerWriter = sightings.remove(oid);
+            stamp.ifPresent(it -> sightings.put(oid, writerOf(it)));
+            SourceView known = SourceView.find(catalog.database(), oid).orElse(null);
+            if (known == null) {
+                continue;
+            }
+            boolean replaced = stamp.filter(it ->
+                            formerWriter != null && formerWriter != writerOf(it) && !receipts.tellOfQuery(oid, it))
+                    .isPresent();
+            boolean moved = earlier.map(it ->
+                            !it.hasNamesOf(known.heading(), catalog.authorship().schemaOf(oid)))
+                    .orElseGet(() ->
+                            now.filter(it -> it.hasNamesOf(known.heading())).isEmpty() && !awaited.containsKey(oid));
+            if (replaced
+                    || moved
+                    || covers.overwritten(oid).anyMatch(writer -> !writers.get().contains(writer))) {
                 catalog.doubt(known);
                 requests.announceView(oid);
             }
         }
-        catalog.note(new Sightings(Map.copyOf(stamps)));
+        catalog.note(new Sightings(Map.copyOf(sightings)));
+    }
+
+    private static long writerOf(long stamp) {
+        return Integer.toUnsignedLong((int) stamp);
     }
 }

@@ -151,6 +151,14 @@ public final class Receipts implements AutoCloseable {
                 WHERE relation = %s AND part = ANY (?::bigint[])""".formatted(relation), parts, streamedThrough).containsAll(parts);
     }
 
+    /** Whether any notice, brought or not, tells of the query of a view that has this stamp. */
+    public boolean tellOfQuery(long view, long stamp) {
+        return link().test(
+                        "SELECT EXISTS (SELECT FROM @mirror@.receipts WHERE relation = ? AND ? = ANY (written))",
+                        view,
+                        stamp);
+    }
+
     /** @param query gives a place and one of the numbers in each row */
     private Set<Long> awaitedAmong(String query, Collection<Long> numbers, long streamedThrough) {
         return link().query(query, row -> Map.entry(row.getLong(1), row.getLong(2)), Longs.toArray(numbers)).stream()

@@ -225,6 +225,9 @@ public final class InPlaceDdl {
                                 notice.files(),
                                 now.columns().stream().anyMatch(before.source()::isOlderThan),
                                 _ -> Set.of())); // A notice's files are older than any later commit.
+        if (!emptied) {
+            catalog.unexplainedFiles().described(replaced, notice.files());
+        }
         catalog.noteFiles(notice.files());
         for (MirroredTable from : attached) {
             known(notice)

@@ -1,8 +1,10 @@
 package io.tidewater.postgres.schema;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,7 +23,10 @@ import java.util.stream.Collectors;
  * the leaf is closed until it comes.
  */
 public final class UnexplainedFiles {
+    public record Replacement(long leaf, long former, long file) {}
+
     private final MirrorCatalog catalog;
+    private final List<Replacement> describedAfterTruncation = new ArrayList<>();
 
     /** The leaves that the transaction in hand has truncated. */
     private final Set<Long> truncated = new HashSet<>();
@@ -110,6 +115,18 @@ public final class UnexplainedFiles {
         }
     }
 
+    /** Comes before the files that a description gives for these leaves are noted. */
+    void described(Set<Long> replaced, Map<Long, Long> files) {
+        Sets.intersection(replaced, truncated)
+                .forEach(leaf -> describedAfterTruncation.add(
+                        new Replacement(leaf, catalog.files().of(leaf), Objects.requireNonNull(files.get(leaf)))));
+    }
+
+    /** The new files that the transaction in hand has described, and that were put down to its truncations. */
+    public List<Replacement> describedAfterTruncation() {
+        return describedAfterTruncation;
+    }
+
     boolean wereTruncated(Set<Long> leaves) {
         return truncated.containsAll(leaves);
     }
@@ -117,6 +134,7 @@ public final class UnexplainedFiles {
     /** Comes after the transaction's look at the source's catalog. */
     public void endTransaction() {
         truncated.clear();
+        describedAfterTruncation.clear();
     }
 
     /** A truncation that explains a new file no longer spares its table the comparison. */

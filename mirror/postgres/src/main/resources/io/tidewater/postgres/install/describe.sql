@@ -22,12 +22,7 @@ CREATE OR REPLACE FUNCTION @mirror@.files (leaves oid[]) RETURNS json LANGUAGE p
 BEGIN RETURN (SELECT coalesce(json_object_agg(oid, relfilenode::bigint), '{}') FROM pg_class WHERE oid = ANY (leaves));
 END $$;
 
--- Tells a row of the catalog from its other versions, even those of one transaction. The low half is its writer.
-CREATE OR REPLACE FUNCTION @mirror@.row_stamp (writer xid, address tid) RETURNS bigint LANGUAGE sql STABLE AS $$
-  SELECT writer::text::bigint | (((address::text::point)[0]::bigint % 1048576 * 2048 + (address::text::point)[1]::bigint) << 32)
-$$;
-
--- That of a materialized view, or zero. An old snapshot may show two.
+-- The stamp of a materialized view, or zero. An old snapshot may show two.
 CREATE OR REPLACE FUNCTION @mirror@.materialized_stamp (relation oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN coalesce((SELECT @mirror@.row_stamp(xmin, ctid) FROM pg_class WHERE oid = relation AND relkind = 'm' ORDER BY xmax = '0' DESC LIMIT 1), 0);
 END $$;

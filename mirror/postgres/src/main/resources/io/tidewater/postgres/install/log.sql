@@ -25,6 +25,11 @@ BEGIN
   END;
 END $$;
 
+-- Tells a row of the catalog from its other versions, even those of one transaction. The low half is its writer.
+CREATE OR REPLACE FUNCTION @mirror@.row_stamp (writer xid, address tid) RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT writer::text::bigint | (((address::text::point)[0]::bigint % 1048576 * 2048 + (address::text::point)[1]::bigint) << 32)
+$$;
+
 -- The stream of an open transaction does not say which subtransaction wrote a message, so the prefix ends in its id.
 -- The first message makes sure that it has one, and of the ids that a session has locked it is the newest.
 CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE plpgsql AS $$
@@ -62,8 +67,11 @@ BEGIN
       UNION ALL SELECT unnest(ARRAY[(message ->> 'file')::bigint, reltoastrelid::bigint]) FROM pg_class
       WHERE message ->> 'kind' = 'rewriting' AND oid = (message ->> 'oid')::oid),
     -- Column 0 stands for how the table is stored, and a negative number for the stamp that a materialized view had.
+    -- A view has the stamp of the query that the notice tells of.
     ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT 0 WHERE message ->> 'kind' = 'rewriting'
       UNION ALL SELECT -(message ->> 'found')::bigint WHERE message ->> 'found' <> '0'
+      UNION ALL SELECT @mirror@.row_stamp(xmin, ctid) FROM pg_rewrite
+      WHERE message ->> 'keeps_definition' = 'false' AND ev_class = (message ->> 'oid')::oid AND rulename = '_RETURN'
       UNION ALL SELECT attnum FROM pg_attribute
       WHERE attrelid = (message ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
   FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL

@@ -1,7 +1,7 @@
 -- What shows DDL that fired no event trigger. None of it locks a table.
--- Each view, with the transaction that wrote its query.
+-- Each view, with the stamp of its query.
 CREATE OR REPLACE FUNCTION @mirror@.view_outlines () RETURNS TABLE (id bigint, stamp bigint, schema name, name name, columns text[]) LANGUAGE sql STABLE AS $$
-  SELECT c.oid::bigint, r.xmin::text::bigint, nspname, relname,
+  SELECT c.oid::bigint, @mirror@.row_stamp(r.xmin, r.ctid), nspname, relname,
     ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_rewrite r ON ev_class = c.oid AND rulename = '_RETURN'
   WHERE c.oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
@@ -100,10 +100,10 @@ BEGIN RETURN (
   FROM pg_class WHERE oid = root AND relkind <> 'v' LIMIT 1);
 END $$;
 
--- The same for a view, with the transaction that wrote its query.
+-- The same for a view, with the stamp of its query.
 CREATE OR REPLACE FUNCTION @mirror@.view_layout (id oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
-  SELECT jsonb_build_object('name', relname, 'stamp', (SELECT xmin::text::bigint FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN' LIMIT 1),
+  SELECT jsonb_build_object('name', relname, 'stamp', (SELECT @mirror@.row_stamp(xmin, ctid) FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN' LIMIT 1),
     'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum))
   FROM pg_class WHERE oid = id AND relkind = 'v' LIMIT 1);
 END $$;
