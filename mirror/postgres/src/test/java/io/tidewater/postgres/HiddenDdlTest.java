@@ -49,8 +49,10 @@ class HiddenDdlTest extends OnEachVersion {
                 "renamed", new Pair("ALTER TABLE # RENAME c TO x", "ALTER TABLE # RENAME x TO c"),
                 "swapped", new Pair(SWAP, "ALTER TABLE # DROP b, DROP c"),
                 "rekeyed", new Pair(REKEY.formatted("b"), REKEY.formatted("id")),
-                "parted", new Pair("LOCK #; " + UPDATE_WHILE_UNLOGGED, "DROP TABLE #_1"));
-        cases.keySet().forEach(name -> rig.sql((name.equals("parted") ? PARTED : TABLE).replace("#", name)));
+                "parted", new Pair("LOCK #; " + UPDATE_WHILE_UNLOGGED, "DROP TABLE #_1"),
+                "shown", new Pair("CREATE OR REPLACE VIEW # AS SELECT 2 n", "CREATE OR REPLACE VIEW # AS SELECT 3 n"));
+        Map<String, String> unusual = Map.of("parted", PARTED, "shown", "CREATE VIEW # AS SELECT 1 n");
+        cases.keySet().forEach(name -> rig.sql(unusual.getOrDefault(name, TABLE).replace("#", name)));
         rig.expectRepairs();
         startAndFallBehind();
         Map<String, Long> between = new HashMap<>();

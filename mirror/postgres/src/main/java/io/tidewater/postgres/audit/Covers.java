@@ -77,8 +77,9 @@ final class Covers {
         return Optional.ofNullable(firstViews.get(oid));
     }
 
-    Stream<Long> overwritten(long relation) {
-        return waiters.get(relation).stream().flatMap(it -> it.overwritten().stream());
+    /** Whether a commit lies in one of a relation's {@link #blindSpots}. */
+    boolean isBlindTo(long relation, long endOfCommit) {
+        return waiters.get(relation).stream().anyMatch(waiter -> isBlind(waiter, endOfCommit));
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.audit;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** The part of {@link UnseenDdl} for views. */
 final class UnseenViews {
@@ -84,7 +82,6 @@ final class UnseenViews {
         Multimap<Long, Long> awaited = receipts.awaited(endOfCommit);
         Set<Long> changing = Sets.intersection(oids, awaited.keySet());
         Covers covers = changing.isEmpty() ? Covers.NONE : Covers.awaited(receipts, changing, endOfCommit);
-        Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
         Map<Long, Long> sightings = new HashMap<>(catalog.sightings().views());
         for (long oid : oids) {
             putOff.replaceValues(oid, awaited.get(oid));
@@ -105,9 +102,7 @@ final class UnseenViews {
                             !it.hasNamesOf(known.heading(), catalog.authorship().schemaOf(oid)))
                     .orElseGet(() ->
                             now.filter(it -> it.hasNamesOf(known.heading())).isEmpty() && !awaited.containsKey(oid));
-            if (replaced
-                    || moved
-                    || covers.overwritten(oid).anyMatch(writer -> !writers.get().contains(writer))) {
+            if (replaced || moved || covers.isBlindTo(oid, endOfCommit)) {
                 catalog.doubt(known);
                 requests.announceView(oid);
             }

@@ -31,11 +31,9 @@ public record LogTies(Map<Long, Long> published, Map<Long, Long> attached, Map<L
 
     /** Whether all that both have are the same. A first entry loses nothing: what it newly publishes awaits its copy. */
     public boolean continues(LogTies earlier) {
-        return Maps.difference(published, Maps.filterValues(earlier.published, entry -> entry != 0))
-                        .entriesDiffering()
-                        .values()
-                        .stream()
-                        .allMatch(it -> isSame(it.leftValue(), it.rightValue()))
+        return earlier.published.entrySet().stream()
+                        .allMatch(it -> it.getValue() == 0
+                                || isSame(published.getOrDefault(it.getKey(), it.getValue()), it.getValue()))
                 && Maps.difference(attached, earlier.attached)
                         .entriesDiffering()
                         .isEmpty();

@@ -94,7 +94,7 @@ public record Schemas(
                     Gap.unverified(table).isEmpty()
                             ? "a partition of table \"%s\" that this query may read is still being copied from the source"
                                     .formatted(table.name())
-                            : "table \"%s\" has a new file at the source, and is still being compared with it"
+                            : "table \"%s\" has a new file or definition at the source, and is still being checked"
                                     .formatted(table.name()));
         }
         for (Column column : table.columns()) {
