@@ -65,15 +65,16 @@ record AccessCatalog(
             UNION ALL SELECT m::text FROM pg_auth_members m UNION ALL SELECT s::text FROM pg_db_role_setting s
             UNION ALL SELECT (datdba, datacl)::text FROM %s d""".formatted(HAS_EXPIRED, THIS_DATABASE));
 
+    /** Columns are looked up for each relation. A join takes seconds where the catalogs' statistics lag. */
     private static final String OBJECTS_DIGEST =
             digestOf("""
             SELECT (oid, nspname, nspowner, nspacl)::text FROM %s
             UNION ALL SELECT (oid, relname, reloptions, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
             UNION ALL SELECT (attrelid, attnum, attacl, attisdropped)::text FROM pg_attribute WHERE attacl IS NOT NULL
             UNION ALL SELECT (oid, xmin)::text FROM %s
-            UNION ALL SELECT sum(hashname(attname)::bigint * attnum)::text FROM pg_attribute
-              WHERE attrelid IN (SELECT oid FROM %2$s UNION ALL SELECT oid FROM pg_class WHERE relkind = 'c')
-            UNION ALL SELECT (oid, xmin)::text FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM %2$s)
+            UNION ALL SELECT (oid, (SELECT sum(hashname(attname)::bigint * attnum) FROM pg_attribute WHERE attrelid = own.oid AND attnum > 0),
+                CASE WHEN relkind = 'v' THEN (SELECT xmin FROM pg_rewrite WHERE ev_class = own.oid AND rulename = '_RETURN') END)::text
+              FROM (SELECT oid, relkind FROM %2$s UNION ALL SELECT oid, relkind FROM pg_class WHERE relkind = 'c') own
             UNION ALL SELECT (oid, xmin)::text FROM pg_enum
             UNION ALL SELECT (oid, proacl)::text FROM %s
             UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS, REVOKED_BUILT_INS));

@@ -14,18 +14,15 @@ record OutlineRow(String schema, String name, List<String> columns, List<Long> p
     /** Of a table, only its virtual columns have a definition. */
     static final String OF_RELATIONS =
             """
-            WITH relations AS MATERIALIZED (SELECT c.oid, relnamespace, relname, relkind, reloptions FROM %s),
-            columns AS MATERIALIZED (
-              SELECT attrelid, array_agg(CASE WHEN attisdropped THEN '' ELSE %s END ORDER BY attnum) AS names,
-                array_agg(attnum) FILTER (WHERE attgenerated = 'v') AS virtual
-              FROM pg_attribute WHERE attnum > 0 AND attrelid IN (SELECT oid FROM relations) GROUP BY attrelid)
             SELECT c.oid::bigint, json_build_object('schema', %s, 'name', %s, 'stamp', 0,
               'columns', CASE WHEN relkind = 'v' THEN '{}' ELSE coalesce(names, '{}') END,
               'parts', CASE WHEN relkind = 'v' THEN ARRAY(
                   SELECT hashtextextended(concat(xmin, reloptions, names) COLLATE "C", 0) FROM pg_rewrite WHERE ev_class = c.oid AND rulename = '_RETURN')
                 WHEN virtual IS NULL THEN '{}' ELSE ARRAY(
                   SELECT hashtextextended(concat(adnum, adbin) COLLATE "C", 0) FROM pg_attrdef WHERE adrelid = c.oid AND adnum = ANY (virtual) ORDER BY adnum) END)
-            FROM relations c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN columns ON attrelid = c.oid""".formatted(AccessCatalog.OWN_RELATIONS, shown("attname"), shown("nspname"), shown("relname"));
+            FROM (SELECT * FROM %s) c JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
+              SELECT array_agg(CASE WHEN attisdropped THEN '' ELSE %s END ORDER BY attnum), array_agg(attnum) FILTER (WHERE attgenerated = 'v')
+              FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) columns(names, virtual)""".formatted(shown("nspname"), shown("relname"), AccessCatalog.OWN_RELATIONS, shown("attname"));
 
     /** A grant writes a function's row too, so its stamp alone cannot tell of a change. Nor does it tell of one in its result's fields. */
     static final String OF_FUNCTIONS = """
