@@ -116,10 +116,7 @@ final class FileGateway {
         KeyHolder holder = connections.withAccessKey(accessKey, pinned).orElseThrow(FileGateway::denied);
         IcebergTable table = versions.table(pinned);
         if (!holder.reader().grants().owner()
-                && !Readers.opensFiles(
-                        readers.rights(holder.reader(), versions.at(pinned.version())),
-                        table.schema(),
-                        pinned.relation().feed())) {
+                && !readers.mayGoOn(holder.reader(), versions.at(pinned.version()), pinned.relation())) {
             throw denied();
         }
         Content content = table.files().get("s3:/" + path);

@@ -101,15 +101,26 @@ final class Readers {
                             .formatted(name, restriction));
             };
         });
-        source.tablesAfter(state.applied().position())
-                .flatMap(present -> present.leftOut(table, state.database(), _ -> true))
-                .ifPresent(what -> {
-                    throw forbidden("%s at this position: %s is no longer mirrored.".formatted(name, what));
-                });
+        leftOut(state, table).ifPresent(what -> {
+            throw forbidden("%s at this position: %s is no longer mirrored.".formatted(name, what));
+        });
         if (!opensFiles(rights, table, relation.feed())) {
             throw forbidden(
                     name + " as files, which still hold deleted rows. Query it instead, or grant it with --feeds too.");
         }
+    }
+
+    /** Whether a table that was loaded from this state may still be read. */
+    boolean mayGoOn(Reader reader, MirrorState state, Relation relation) {
+        TableSchema table = state.table(relation.tableId()).schema();
+        return opensFiles(rights(reader, state), table, relation.feed())
+                && leftOut(state, table).isEmpty();
+    }
+
+    /** What has been excluded of the table since that state. */
+    private Optional<String> leftOut(MirrorState state, TableSchema table) {
+        return source.tablesAfter(state.applied().position())
+                .flatMap(present -> present.leftOut(table, state.database(), _ -> true));
     }
 
     private static Refusal forbidden(String what) {
