@@ -172,16 +172,6 @@ public final class Settings {
             "Whether query nodes order reads among themselves: `on`, or `off`, with which each read waits for the store.",
             "on",
             "off");
-    /**
-     * {@code serve} keeps reads going during an upgrade from 0.2.0, until capture has described the source; the wait
-     * that it spares was not measured. Off because answers then ignore collations and row security. Turn it on for that
-     * upgrade only, if the database needs neither. See journal/bugs/reads-wait-after-upgrade-from-0.3.0.md.
-     */
-    public static final Setting<String> QUERY_BEFORE_DESCRIPTION = choice(
-            "query.before_description",
-            "PostgreSQL: what reads do until capture has described the source: `wait`, or `serve`, which ignores its collations, defaults and row security as 0.2.0 did.",
-            "wait",
-            "serve");
 
     public static final Setting<Duration> QUERY_HEAD_CHECK_INTERVAL = duration(
             "query.head_check_interval",
