@@ -10,4 +10,6 @@
 
 **Test.** `RestoreIT.aWriterWaitsForItsLogAddressWhileARestoredDatabaseIsCopied`.
 
+**Cost.** The position moves by one before the copy, with the same rows. `verify` has to wait past that commit.
+
 **What stays.** Until capture has reached the restored server, nothing in the mirror knows of the restore.

@@ -15,6 +15,7 @@ import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.schema.TableSchema;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -111,9 +112,13 @@ public final class Verifier {
             try (SourceDigests source = SourceDigests.take(config, Primaries.followed(config, store))) {
                 long position = PostgresCaptureNode.positionOf(source.endOfLog(), config, store);
                 // If the log has gone back, only capture's next commit shows that.
-                before.filter(cursor -> cursor.position().value() >= position)
-                        .ifPresent(
-                                cursor -> snapshotAt(reader, cursor.position().value() + 1));
+                if (before.filter(cursor -> cursor.position().value() >= position)
+                        .flatMap(cursor -> Superseded.of(
+                                snapshotAt(reader, cursor.position().value() + 1)
+                                        .database()))
+                        .isPresent()) {
+                    continue;
+                }
                 Snapshot snapshot = snapshotAt(reader, position);
                 // Positions that a new copy of everything or a restart has skipped have the old rows.
                 if (PostgresCaptureNode.lastPublished(config, store)

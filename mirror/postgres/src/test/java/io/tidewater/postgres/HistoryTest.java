@@ -95,7 +95,9 @@ class HistoryTest {
         primary.stop();
         standby.promote();
         rig.moveTo(standby);
-        rig.sql("ALTER TABLE items RENAME price TO dollars; ALTER TABLE items RENAME cents TO price");
+        rig.sql(
+                "ALTER TABLE items RENAME price TO dollars; ALTER TABLE items RENAME cents TO price",
+                "ALTER TABLE items RENAME dollars TO cents");
 
         rig.startCapture();
 

@@ -39,6 +39,7 @@ import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.MaterializedViews;
+import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
@@ -371,6 +372,7 @@ final class MirrorRig implements AutoCloseable {
             long position = PostgresCaptureNode.positionOf(end, config, store);
             settled.set(snapshot);
             return snapshot.position().value() > position
+                    && Superseded.of(snapshot.database()).isEmpty()
                     && snapshot.tables().stream()
                             .allMatch(table -> isReadable(snapshot, table) || MaterializedViews.isUnpopulated(table));
         });
