@@ -11,3 +11,5 @@
 **Test.** Dialogues under "Temporary tables" in `SessionsIT`, which failed before.
 
 **Cost.** A superuser's role cannot use the tables of the user who took it, since that grant would form a circle.
+
+A second tester (a model) found that a temporary view applied its reader's policies, not its owner's. Views are now refused once another role has created one.

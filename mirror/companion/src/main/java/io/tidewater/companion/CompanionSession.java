@@ -249,7 +249,8 @@ public final class CompanionSession implements AutoCloseable {
         if (useIn(text).otherTargets().anyMatch(excerpt::hasRelation)) {
             throw readOnly(text);
         }
-        String setup = Setup.statements(asker, excerpt, mayNameTemporaryView(text));
+        requireOwnViews(asker, text);
+        String setup = Setup.statements(asker, excerpt, !temporaryViewsIn(text).isEmpty());
         var scans = new BoundedScans(asker, excerpt, companion.limits().scannedRows());
         excerpt.tokens().forEach(token -> scans.admit(token.text()));
         return lease.use(key, asker::check, workspace -> {
@@ -284,10 +285,22 @@ public final class CompanionSession implements AutoCloseable {
         return PgException.readOnly(Ascii.toUpperCase(write.at(0).text()));
     }
 
-    private boolean mayNameTemporaryView(SqlText text) {
+    private List<TemporaryRelation> temporaryViewsIn(SqlText text) {
         return lease.relations().stream()
-                .anyMatch(relation -> relation.kind() == 'v'
-                        && text.words().anyMatch(index -> text.at(index).text().equals(relation.name())));
+                .filter(relation -> relation.kind() == 'v'
+                        && text.words().anyMatch(index -> text.at(index).text().equals(relation.name())))
+                .toList();
+    }
+
+    /** A view reads by its owner's policies, and the companion's scans only by the session's. One view may read another. */
+    private void requireOwnViews(Asker asker, SqlText text) {
+        String role = Setup.role(asker.client());
+        if (!lease.bound().isEmpty()
+                && !text.isKeyword(0, "drop")
+                && !temporaryViewsIn(text).isEmpty()
+                && !lease.relations().stream().allMatch(view -> lease.hasCreated(role, view))) {
+            throw new Declined("another role has created one of this session's temporary views");
+        }
     }
 
     private Workspace.Key keyFor(Asker asker) {

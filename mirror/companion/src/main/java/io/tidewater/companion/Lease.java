@@ -9,9 +9,11 @@ import io.tidewater.companion.server.ServerLost;
 import io.tidewater.companion.server.Workspace;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +47,8 @@ final class Lease {
     private final Companion companion;
     private final Set<ObjectName> bound = new LinkedHashSet<>();
     private final Set<String> owners = new HashSet<>();
+    private final Map<Long, String> creators = new HashMap<>();
+    private String writer = "";
     private @Nullable Workspace workspace;
     private @Nullable Runnable endHold;
     private @Nullable Mark pending;
@@ -155,6 +159,7 @@ final class Lease {
         names = Set.copyOf(link.column("%s; SELECT %s.temporary_names()".formatted(command, ObjectName.OWN_SCHEMA)));
         if (!names.isEmpty() && (mayBeRedefined || !names.equals(before))) {
             relations = TemporaryRelation.allIn(requireNonNull(workspace));
+            relations.stream().filter(it -> it.kind() == 'v').forEach(view -> creators.putIfAbsent(view.oid(), writer));
         }
     }
 
@@ -163,8 +168,13 @@ final class Lease {
         return owners;
     }
 
+    boolean hasCreated(String role, TemporaryRelation view) {
+        return role.equals(creators.getOrDefault(view.oid(), role));
+    }
+
     void noteWrite(String role, boolean mayEmptyAtCommit) {
         owners.add(role);
+        writer = role;
         emptiesAtCommit |= mayEmptyAtCommit;
     }
 
@@ -299,6 +309,7 @@ final class Lease {
         workspace = null;
         bound.clear();
         owners.clear();
+        creators.clear();
         emptiesAtCommit = false;
         if (endHold != null) {
             endHold.run();

@@ -6,8 +6,12 @@ import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.table.schema.CatalogFacts;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.Generation;
 import io.tidewater.table.schema.NamingColumn;
 import io.tidewater.table.schema.SourceView;
@@ -77,13 +81,29 @@ record CatalogColumn(
                             new CatalogColumn(
                                     column.name(),
                                     type,
-                                    type.modifier(),
+                                    generatedModifier(table, column),
                                     false,
                                     generation.collation(),
                                     expression,
                                     Map.of())));
         }
         return columns;
+    }
+
+    /** Of such a column the mirror has only the text of its type. */
+    private static int generatedModifier(TableSchema table, Relation.Computed column) {
+        try {
+            return GeneratedColumn.of(table.attributes()).stream()
+                    .filter(declared ->
+                            declared.id() == column.id() && column.type().modifier() < 0)
+                    .map(declared -> TypeName.parse(TokenCursor.of(declared.type()))
+                            .resolve()
+                            .typmod())
+                    .findFirst()
+                    .orElse(column.type().modifier());
+        } catch (PgException _) {
+            return -1; // The codecs lack its type.
+        }
     }
 
     /** By their numbers at the source. */

@@ -19,6 +19,7 @@ CREATE VIEW release AS SELECT current_setting('server_version_num') AS number
 CREATE FUNCTION release_number() RETURNS text LANGUAGE plpgsql AS $$BEGIN LOOP RETURN current_setting('server_version_num'); END LOOP; END$$
 CREATE FUNCTION scaled(n int DEFAULT 1, factor int DEFAULT 10) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT coalesce(n, 0) * factor'
 CREATE TABLE visits (id int PRIMARY KEY, at timestamp(0), zoned timestamptz(1), clock time(2), took interval(0), span interval day, flags bit(3), marks varbit(4), fees numeric(6,2)[], codes varchar(3)[], moments timestamp(0)[], wide numeric(50,2), rounded numeric(4,-1), code char(3))
+CREATE TABLE rounded (id int PRIMARY KEY, at timestamp, whole timestamp(0) GENERATED ALWAYS AS (at) STORED)
 INSERT INTO visits (id, at) VALUES (1, '2024-01-01 10:00:01'); CREATE VIEW seen AS TABLE visits
 CREATE FUNCTION visit_time(moment timestamp) RETURNS timestamp LANGUAGE plpgsql STABLE AS $$DECLARE wanted visits.at%TYPE := moment; BEGIN RETURN wanted; END$$
 GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC
