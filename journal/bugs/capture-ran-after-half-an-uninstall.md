@@ -7,3 +7,5 @@
 **Fix.** The transaction that begins an uninstall marks the schema. While it has that mark, capture with any exclusion refuses to resume, and names `postgres install`.
 
 **Test.** `InstallationTest.captureMirrorsNothingAfterAnUninstallThatDidNotEnd` fails without it.
+
+**Tried to break it.** A second tester (a model) found that `postgres install` then refused the unchanged file as an old one, if it had any allowance. The empty choice that an uninstall records had passed for a later one. The test now installs too.

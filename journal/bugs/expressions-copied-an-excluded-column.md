@@ -13,3 +13,4 @@
 **Tried to break it.** A second tester (a model) found four more forms: a partition with its own expression that was still empty when it was recorded, and comments that parted a column's name from `TYPE`. Such a partition now counts with or without rows, and beside any comment the catalog says which columns were filled. Both tests have them.
 
 **Cost.** Folding a mirrored column into another, in one statement, withholds that one too. By then nothing says that the dropped one was mirrored.
+That tester measured 20.6 s for 400 statements sent as one query, against 9.1 s on 0.5.0. A text that needs no change is now read only once, which was not timed.

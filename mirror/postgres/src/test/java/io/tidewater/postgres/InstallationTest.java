@@ -161,6 +161,7 @@ class InstallationTest extends OnEachVersion {
     void captureMirrorsNothingAfterAnUninstallThatDidNotEnd() throws Exception {
         rig.sql("CREATE TABLE users (id int PRIMARY KEY, password text); CREATE TABLE busy (id int)");
         rig.set("source.exclude_columns", "users.password");
+        rig.set("source.allow_tables", "events_*");
         rig.start();
         rig.stopCapture();
         try (SourceConnection locker = SourceDatabase.of(rig.config()).connect();
@@ -175,6 +176,7 @@ class InstallationTest extends OnEachVersion {
         rig.startCapture();
 
         rig.awaitProblem("Run `tidewater postgres install` first");
+        assertThatCode(rig::install).doesNotThrowAnyException();
     }
 
     @Test

@@ -43,8 +43,9 @@ public record ChoiceHistory(
                 (setting, pattern) -> Exclusions.keptOut(record, setting, pattern));
     }
 
+    /** An uninstall records an empty choice that nobody made. From then on only the mirror's history counts. */
     public static ChoiceHistory inDatabase(SourceConnection link) {
-        return Installation.has(link, "settings")
+        return Installation.has(link, "settings") && !Installation.isLeaving(link)
                 ? link.one(
                         "SELECT s ->> 'choice', s ->> 'choices' FROM @mirror@.settings() s",
                         row -> parse(

@@ -128,7 +128,7 @@ public final class Installation {
         if (!hasEventTriggers(link)) {
             return;
         }
-        if (Exclusions.areSet(config) && hasLabel(link, LEAVING)) {
+        if (Exclusions.areSet(config) && isLeaving(link)) {
             throw PartingRecord.awaitsInstall();
         }
         InstalledSettings.requireMatches(link, config, earlier);
@@ -151,6 +151,10 @@ public final class Installation {
         installFunctions(link, () -> configure(link, config));
         link.run(link.named(script("event-triggers")));
         setLabel(link, label(link));
+    }
+
+    static boolean isLeaving(SourceConnection link) {
+        return hasLabel(link, LEAVING);
     }
 
     private static boolean hasLabel(SourceConnection link, String label) {

@@ -371,14 +371,19 @@ CREATE OR REPLACE FUNCTION @mirror@.with_whole_expressions (text text) RETURNS t
 DECLARE
   remark CONSTANT text := E'--[^\n\r]*[\n\r]|/[*](?:[^*/]|[*](?!/)|/(?![*]))*[*]/';
   rest text := regexp_replace(text, format(E'\\mset(?:\\s|%s)+expression\\M', remark), 'type using', 'gi');
+  span CONSTANT text := format(E'\\musing\\M(?:[^;''"$/-]|''[^''\\\\]*''|"[^"]*"|/(?![*])|-(?!-)|%s)*', remark);
   done text := '';
   start integer;
   plain text;
 BEGIN
+  -- Each statement of a long script comes here with all of it.
+  IF NOT EXISTS (SELECT FROM regexp_matches(rest, '(' || span || ')(.?)', 'gi') hit WHERE strpos(hit[1], ';') > 0 OR hit[2] NOT IN (';', '')) THEN
+    RETURN rest;
+  END IF;
   LOOP
     start := regexp_instr(rest, E'\\musing\\M', 1, 1, 0, 'i');
     IF start = 0 THEN RETURN done || rest; END IF;
-    plain := substring(substr(rest, start) FROM format(E'^(?:[^;''"$/-]|''[^''\\\\]*''|"[^"]*"|/(?![*])|-(?!-)|%s)*', remark));
+    plain := regexp_substr(rest, span, start, 1, 'i');
     done := done || left(rest, start - 1) || replace(plain, ';', ' ');
     rest := substr(rest, start + length(plain));
     IF NOT rest ^@ ';' THEN RETURN done || translate(rest, ';,', '  '); END IF;
