@@ -11,3 +11,5 @@
 **Test.** `HiddenDdlTest.aTableIsNotServedUnderNamesThatItHasGivenUpAndIsNotCopiedForThat`, which fails without the fix.
 
 **Cost.** Reads get `55000` meanwhile.
+
+**Left.** The new name is unknown until then, so it does not hide a namesake later on the search path. `theNewNameOfATableHidesItsNamesakesAtOnce` is marked `@KnownBug`. Listing it in `AwaitedNames` until the description comes has not been tried.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
@@ -144,6 +145,20 @@ class HiddenDdlTest extends OnEachVersion {
 
         assertThat(servedAt(between)).containsExactly("marks");
         assertThat(ids(rig.assertMirrored())).isEqualTo(ids(before));
+    }
+
+    @Test
+    @KnownBug(value = "Only a description brings a table's new name", failsWith = "its new name")
+    void theNewNameOfATableHidesItsNamesakesAtOnce() {
+        rig.sql("CREATE SCHEMA first; CREATE TABLE first.t (id int)");
+        startAndFallBehind();
+        rig.unannounced("ALTER TABLE first.t RENAME TO marks");
+        long renamed = mark();
+        catchUp();
+
+        assertThat(AwaitedNames.of(rig.at(renamed).database()).contains("first", "marks"))
+                .as("its new name is awaited")
+                .isTrue();
     }
 
     @Test
