@@ -8,4 +8,4 @@
 
 **Fix.** They get `0A000`. Names with their schema work under any path, as a dump needs.
 
-**Test.** `PostgresDifferentialTest.whatOnlyPostgresHasIsRefusedByName`, whose new rows failed before.
+**Test.** `PostgresDifferentialTest.whatOnlyPostgresHasIsRefusedByName`. Its new rows repeat the tester's cases, which failed before.

@@ -8,6 +8,6 @@
 
 **Fix.** They get the modifier that the catalog has from the source.
 
-**Test.** Dialogues under "The companion's declarations" in `SessionsIT`, which failed before.
+**Test.** Dialogues under "The companion's declarations" in `SessionsIT`. They repeat the tester's cases, which failed before.
 
 A second tester (a model) found that generated columns still lacked theirs. Those are now read from the text of the type, which leaves out types that the codecs lack, such as `bit(3)`.
