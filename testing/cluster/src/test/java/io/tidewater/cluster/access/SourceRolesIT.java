@@ -313,7 +313,7 @@ class SourceRolesIT {
         change(
                 "CREATE ROLE gone LOGIN; CREATE FUNCTION lent_pay() RETURNS int SECURITY DEFINER RETURN (SELECT pay FROM staff)");
         var user = new MirrorUser(cluster, "gone", "--as-source");
-        cluster.run("user grant gone plain --unrestricted").succeeded();
+        cluster.run("user grant gone plain --unrestricted --feeds").succeeded();
         try (Connection open = user.connect("live")) {
             assertThat(outcome(open, "SELECT lent_pay()")).isEqualTo("[100]");
             assertThat(user.loadFromCatalog("plain")).isEqualTo(200);
