@@ -158,7 +158,9 @@ public final class LowerBounds {
             List<Expr> parts = value.children();
             parts.forEach(this::searchValue);
             String name = value instanceof Call call ? ColumnFormulas.name(call) : "";
-            if (CHOOSING.contains(name) && parts.size() == 2) {
+            if (CHOOSING.contains(name) && parts.stream().allMatch(chosen::has)) {
+                return;
+            } else if (CHOOSING.contains(name) && parts.size() == 2) {
                 compare(parts.getFirst(), Comparison.GREATER, parts.getLast(), new Place.Operand());
                 compare(parts.getFirst(), Comparison.LESS, parts.getLast(), new Place.Operand());
             } else if (CHOOSING.contains(name) || CLASSIFYING.contains(name)) {

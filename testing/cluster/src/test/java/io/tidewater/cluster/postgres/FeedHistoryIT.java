@@ -257,6 +257,7 @@ class FeedHistoryIT {
                 "SELECT id FROM (SELECT *, max(_position) OVER (PARTITION BY id) p FROM FEED) f WHERE p = _position AND id = 9",
                 "SELECT id FROM (SELECT id, _commit_time - lag(_commit_time) OVER (ORDER BY _position, _sequence) d FROM FEED) f WHERE d < '1 day'",
                 "SELECT id FROM FEED f WHERE id = 9 AND NOT EXISTS (SELECT FROM FEED WHERE id = f.id AND _position > f._position)",
+                "SELECT greatest(max(_commit_time), (SELECT max(_commit_time) FROM \"vault$changes\")) FROM FEED",
                 "SELECT CASE WHEN _commit_time <= now() + '1 day' THEN 1 END FROM FEED WHERE id = 9 AND _position IS NOT NULL",
                 "SELECT id FROM FEED WHERE id = 9 AND _commit_time::date <= current_date + 1 AND date_trunc('hour', _commit_time) < now() + '1 day'",
                 "SELECT id FROM FEED WHERE id = 9 AND _position % 1 = 0 AND _position >= (SELECT oldest_position FROM tidewater.tables WHERE name = 'tasks')")) {
