@@ -289,6 +289,11 @@ public final class LowerBounds {
         Set<ChosenColumns.Column> columns = columnsOf(side);
         boolean inclusive = comparison == Comparison.AT_LEAST || comparison == Comparison.EQUAL;
         boolean plain = chosen.has(side) && operand.isKnownEarly();
+        if ((comparison == Comparison.LESS || comparison == Comparison.AT_MOST)
+                && !operand.slots().isEmpty()) {
+            // In an anti-join, an upper bound from other rows picks the entries above it.
+            note(side, comparison.negated(), operand, new Place.Operand());
+        }
         if (columns.isEmpty() || !(inclusive || comparison == Comparison.GREATER) || (plain && !wantsPlain)) {
             return;
         }

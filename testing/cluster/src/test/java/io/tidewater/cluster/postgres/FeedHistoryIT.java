@@ -178,6 +178,7 @@ class FeedHistoryIT {
                 "SELECT id FROM FEED GROUP BY id HAVING NOT bool_and(_position <= (SELECT last READER))",
                 "SELECT id FROM (SELECT id, _commit_time > (SELECT at READER) AS fresh FROM FEED LIMIT 5) f WHERE fresh",
                 "SELECT id FROM (SELECT id, max(_position) OVER (PARTITION BY id) p FROM FEED) f WHERE p > (SELECT last READER)",
+                "SELECT id FROM FEED WHERE NOT EXISTS (SELECT READER AND _position <= last) AND EXISTS (SELECT READER)",
                 "SELECT id FROM jobs WHERE (SELECT max(_position) FROM FEED) > (SELECT last READER)",
                 "SELECT id FROM FEED, LATERAL (VALUES (_position)) v(p) WHERE p > (SELECT last READER)",
                 "WITH f AS (SELECT _position p, id FROM FEED) SELECT id FROM f WHERE p > (SELECT last READER)")) {
