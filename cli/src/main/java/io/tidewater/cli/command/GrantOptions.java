@@ -154,21 +154,26 @@ final class GrantOptions {
     /** A feed shows its table's rows, so it goes with the table. Refuses what would leave something named readable. */
     Grants revokedFrom(Grants held, List<Table> known) {
         Grants named = named(known);
-        if (unrestricted) {
-            return held.withUnrestricted(all ? Set.of() : Sets.difference(held.unrestricted(), idsOf(named)));
-        } else if (held.asSource()
-                && choosesFromSource(named.tables(), known)
-                && !(idsOf(held).containsAll(idsOf(named)) && !all && schemas.isEmpty())) {
-            throw new UserError(
-                    "'%s' reads what its role may read at the source, so revoke tables there. Only --feeds and --unrestricted apply here."
-                            .formatted(user));
-        }
         for (String schema : schemas) {
             if (!held.tables().spans(schema)
                     && !held.feeds().spans(schema)
                     && known.stream().noneMatch(table -> table.schema.equals(schema))) {
                 throw new UserError("The mirror has no table in a schema '%s'.".formatted(schema));
             }
+        }
+        if (unrestricted) {
+            Selection bySchema =
+                    inSchemas(Selection.ofTables(held.unrestricted()), feeds ? named.feeds() : named.tables(), known);
+            return held.withUnrestricted(
+                    all
+                            ? Set.of()
+                            : Sets.difference(held.unrestricted(), Sets.union(idsOf(named), bySchema.tableIds())));
+        } else if (held.asSource()
+                && choosesFromSource(named.tables(), known)
+                && !(idsOf(held).containsAll(idsOf(named)) && !all && schemas.isEmpty())) {
+            throw new UserError(
+                    "'%s' reads what its role may read at the source, so revoke tables there. Only --feeds and --unrestricted apply here."
+                            .formatted(user));
         }
         Grants fewer = named.plus(new Grants(Selection.NONE, named.tables()));
         Grants left = held.minus(fewer);

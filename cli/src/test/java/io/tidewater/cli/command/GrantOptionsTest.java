@@ -25,6 +25,17 @@ class GrantOptionsTest {
     }
 
     @Test
+    void revokingUnrestrictedFromASchemaClosesItsTablesRows() {
+        options.schemas = List.of("sales");
+        options.unrestricted = true;
+        Grants held = byName(1, 2, ABSENT).withUnrestricted(Set.of(1, 2, ABSENT));
+        assertThat(options.revokedFrom(held, KNOWN).unrestricted()).containsExactly(2);
+
+        options.schemas = List.of("sails");
+        assertThatThrownBy(() -> options.revokedFrom(held, KNOWN)).hasMessageContaining("no table in a schema");
+    }
+
+    @Test
     void revokingATableLeavesAnAbsentOneItsGrant() {
         options.names = List.of("sales.deals");
         assertThat(options.revokedFrom(byName(1, 2, ABSENT), KNOWN)).isEqualTo(byName(2, ABSENT));

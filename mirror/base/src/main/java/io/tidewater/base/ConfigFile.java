@@ -104,7 +104,7 @@ public final class ConfigFile {
             lines.add("%s%s = %s %s %s".formatted(NODE, node.name(), node.role(), node.address(), data));
         }
         lines.add("");
-        new TreeMap<>(config.settings()).forEach((name, text) -> lines.add(name + " = " + text));
+        new TreeMap<>(config.settings()).forEach((name, text) -> lines.add(line(name, text)));
         lines.add("");
         new TreeMap<>(config.secrets()).forEach((secret, value) -> lines.add(secret.key() + " = " + value));
         // A temporary file is created with no access for others.
@@ -114,6 +114,13 @@ public final class ConfigFile {
                 lines,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.SYNC);
+    }
+
+    private static String line(String name, String text) {
+        if (QUOTED_OR_COMMENTED.matcher(text.strip()).matches() || text.lines().count() > 1) {
+            throw new UserError("Write %s on one line, without quotes or a comment.".formatted(name));
+        }
+        return name + " = " + text;
     }
 
     private static Map<String, String> entries(Path file) {

@@ -43,6 +43,15 @@ class ConfigFileTest {
     }
 
     @Test
+    void writesNothingThatItWouldNotReadBack() {
+        for (String value : List.of("\"Invoices\"", "a #b", "a\nb")) {
+            assertThatThrownBy(() -> ConfigFile.write(file, config.withSettings(Map.of("source.allow_tables", value))))
+                    .hasMessageContaining("source.allow_tables");
+            assertThat(ConfigFile.read(file)).isEqualTo(config);
+        }
+    }
+
+    @Test
     void readsAFileSavedOnWindows() throws IOException {
         Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", " \r\n"));
         assertThat(ConfigFile.read(file)).isEqualTo(config);
