@@ -32,6 +32,6 @@ class DoubtedFeedTest {
         Snapshot snapshot = node.latest(Database.LIVE).orElseThrow();
 
         assertThatThrownBy(() -> snapshot.plan(new ScanRequest(1, true, List.of(), Filter.TRUE, null, List.of())))
-                .hasMessageContaining("still being compared");
+                .hasMessageContaining("still being checked");
     }
 }
