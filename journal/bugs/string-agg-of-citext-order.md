@@ -8,4 +8,6 @@
 
 **Fix.** So does the dialect, where it adds that cast.
 
+**A failed try.** The first fix compared finished sort keys, and that of `citext` is `lower` of it. A second tester (a model) found that `ORDER BY lower(tag)` then sorted by case. The keys are now compared as written.
+
 **Test.** `RoutesFuzzIT`, by `people.grammar`.

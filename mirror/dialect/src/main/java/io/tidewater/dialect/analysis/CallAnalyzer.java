@@ -156,7 +156,10 @@ final class CallAnalyzer {
                 : expressions.scope;
         List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
                 ? owner.order()
-                : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+                : SortKey.map(
+                        order,
+                        value -> Comparisons.orderKey(
+                                functions, CitextFunctions.sortedValue(functions, name, arguments, value)));
         Expr result = resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
         return window == null ? expressions.aggregateOf(owner, result) : result;
     }

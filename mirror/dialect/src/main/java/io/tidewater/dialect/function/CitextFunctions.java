@@ -3,12 +3,10 @@ package io.tidewater.dialect.function;
 import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** The functions and operators that citext overloads so that they ignore case. All others take it as text. */
@@ -42,9 +40,6 @@ public final class CitextFunctions {
             return Optional.of(functions.resolve(name + "*", texts));
         }
         Functions.Resolved plain = functions.resolve(name, texts);
-        if (plain.overload().role() == Overload.Role.AGGREGATE) {
-            return Optional.of(sortingAsText(functions, name, arguments, plain));
-        }
         String own = FUNCTIONS.get(name, types.size());
         if (own == null
                 || !types.subList(0, 2).stream().allMatch(CitextFunctions::mayBeCitext)
@@ -59,22 +54,10 @@ public final class CitextFunctions {
     }
 
     /** PostgreSQL takes an argument for the sort key that differs from it only by an implicit cast, and sorts by that argument. */
-    private static Functions.Resolved sortingAsText(
-            Functions functions, String name, List<Expr> written, Functions.Resolved plain) {
-        UnaryOperator<Expr> asText = key -> written.stream()
-                .filter(value -> value.type().isCitext() && key.equals(Comparisons.orderKey(functions, value)))
-                .map(value -> Comparisons.orderKey(functions, CitextOperands.asText(functions, value)))
-                .findFirst()
-                .orElse(key);
-        var overload = new Overload(Overload.Role.AGGREGATE, plain.overload().parameters(), false, site -> {
-            List<SortKey> order = site.clauses().order().stream()
-                    .map(key -> key.usual() ? key : key.with(asText.apply(key.value())))
-                    .toList();
-            return functions
-                    .resolve(name, site.arguments())
-                    .build(site.clauses().ordered(order));
-        });
-        return new Functions.Resolved(functions, overload, plain.arguments());
+    public static Expr sortedValue(Functions functions, String aggregate, List<Expr> arguments, Expr written) {
+        return aggregate.equals("string_agg") && arguments.contains(written)
+                ? CitextOperands.asText(functions, written)
+                : written;
     }
 
     private static boolean mayBeCitext(SqlType type) {
