@@ -10,4 +10,4 @@
 
 **A failed try.** The first fix compared finished sort keys, and that of `citext` is `lower` of it. A second tester (a model) found that `ORDER BY lower(tag)` then sorted by case. The keys are now compared as written.
 
-**Test.** `RoutesFuzzIT`, by `people.grammar`.
+**Test.** `RoutesFuzzIT`, by `people.grammar`. Its fixed seed misses the failed try, which `RareFormsIT.stringAggSortsCitextByCaseOnlyIfItsKeyIsTheArgumentItself` has.

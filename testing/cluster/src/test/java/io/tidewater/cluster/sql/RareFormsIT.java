@@ -47,6 +47,7 @@ class RareFormsIT {
         postgres = TestPostgres.start(18, "lc_monetary = 'de_DE.utf8'");
         postgres.client("psql", "-X", "-c", """
                 CREATE SCHEMA ext; CREATE EXTENSION citext SCHEMA ext;
+                CREATE TABLE nicknames (w ext.citext); INSERT INTO nicknames VALUES ('anna'), ('Bob'), ('carl');
                 CREATE TYPE span AS (i interval, n int);
                 CREATE TABLE t (id int PRIMARY KEY, e ext.citext, es ext.citext[], boxes box[], tables regclass[], span span,
                   x xml, m money, ms money[], i interval, days daterange);
@@ -114,6 +115,13 @@ class RareFormsIT {
                     "TABLE blind");
             assertSame("TABLE pairs", "TABLE cases");
         }
+    }
+
+    @Test
+    void stringAggSortsCitextByCaseOnlyIfItsKeyIsTheArgumentItself() throws SQLException {
+        assertSame(
+                "SELECT string_agg(w, ',' ORDER BY w) FROM nicknames",
+                "SELECT string_agg(w, ',' ORDER BY lower(w)) FROM nicknames");
     }
 
     @Test
