@@ -302,6 +302,7 @@ final class RelationDeclarations {
     /** The companion reads only as the user. So it can compute a view only from inputs of which that reads what the view's owner does. */
     private Optional<Declaration> computed(ObjectName name, Relation.SourceView view) {
         catalog().requireSchema(name.schema(), name.name(), Actor.SESSION);
+        excerpt.source.requireViewCoexistence().accept(view);
         Set<String> closed = closedColumns(name, view);
         SqlText query = SqlText.of(view.sql());
         if (ClosedNames.firstIn(query).isPresent()

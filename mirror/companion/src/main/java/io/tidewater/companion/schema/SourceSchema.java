@@ -2,6 +2,7 @@ package io.tidewater.companion.schema;
 
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceFunction;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
  * @param catalog one that checks grants
  * @param describe throws as the mirror would if the user prepared this query
  * @param requireCoexistence throws if the user's rights never went with this definition of a function
+ * @param requireViewCoexistence the same for a view
  * @param showsType whether the user's catalog lists one of the source's own types
  */
 public record SourceSchema(
@@ -22,6 +24,7 @@ public record SourceSchema(
         Blueprint blueprint,
         Consumer<String> describe,
         Consumer<SourceFunction> requireCoexistence,
+        Consumer<Relation.SourceView> requireViewCoexistence,
         Predicate<UserType> showsType) {
     FunctionCatalog functions() {
         return catalog.sourceFunctions().orElseThrow();

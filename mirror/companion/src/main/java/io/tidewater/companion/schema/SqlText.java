@@ -52,7 +52,7 @@ public record SqlText(String sql, List<Token> tokens) {
                 : Optional.empty();
     }
 
-    boolean isCall(int index) {
+    public boolean isCall(int index) {
         return at(index + 1).isSymbol("(");
     }
 

@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.Relation;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.query.system.Denials;
@@ -71,6 +73,21 @@ final class Coexistence {
                 return namespace
                         .catalog("", SearchPath.EMPTY, former, true)
                         .mayUseSchemaOf(function.oid(), Actor.SESSION);
+            });
+        }
+    }
+
+    /** The same for a view that the companion computes. */
+    void require(Relation.SourceView view, RelationNamespace namespace, Rights rights, Snapshot read) {
+        if (concerns(rights)) {
+            check(changes -> changes.of(view), namespace, rights, read, former -> {
+                Catalog earlier = namespace.guardedCatalog("", SearchPath.EMPTY, former, true);
+                earlier.requireGrant(view.schema(), view.name());
+                earlier.requireSchema(view.schema(), view.name(), Actor.SESSION);
+                return namespace
+                        .guardedCatalog("", SearchPath.EMPTY, rights, true)
+                        .closedColumns(view, Actor.SESSION)
+                        .containsAll(earlier.closedColumns(view, Actor.SESSION));
             });
         }
     }

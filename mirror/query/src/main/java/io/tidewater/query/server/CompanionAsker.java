@@ -67,6 +67,7 @@ final class CompanionAsker implements Asker {
                 BLUEPRINTS.get(database),
                 standpoint.describe(),
                 standpoint.requireCoexistence(),
+                standpoint.requireViewCoexistence(),
                 type -> meaning.rights().grants().owner()
                         || standpoint
                                 .namespace()

@@ -7,6 +7,7 @@ import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Execution;
+import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSignal;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.value.SourceEncoding;
@@ -83,6 +84,7 @@ final class QueryRunner implements AutoCloseable {
             Instant statementStart,
             Consumer<String> describe,
             Consumer<SourceFunction> requireCoexistence,
+            Consumer<Relation.SourceView> requireViewCoexistence,
             Runnable check) {}
 
     private final Shared shared;
@@ -309,6 +311,8 @@ final class QueryRunner implements AutoCloseable {
                     describe,
                     function -> coexistence.require(
                             function, namespace, conventions.meaning().rights(), snapshot),
+                    view -> coexistence.require(
+                            view, namespace, conventions.meaning().rights(), snapshot),
                     check));
         });
         try {

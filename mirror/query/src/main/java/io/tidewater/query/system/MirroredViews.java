@@ -90,7 +90,7 @@ public final class MirroredViews {
         return Optional.ofNullable(byOid.get(oid));
     }
 
-    private Optional<QualifiedName> nameOf(long oid) {
+    Optional<QualifiedName> nameOf(long oid) {
         return view(oid)
                 .map(view -> new QualifiedName(
                         view.heading().namespace(), view.heading().name()))

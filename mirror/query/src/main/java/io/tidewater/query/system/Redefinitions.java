@@ -78,6 +78,11 @@ public final class Redefinitions {
         return found;
     }
 
+    public List<Change> of(Relation.SourceView view) {
+        checkRead(new Read(view, Actor.SESSION, List.of()), false);
+        return found;
+    }
+
     public List<Change> in(Translation plan) {
         scans.addAll(plan.scans());
         plan.guarded().forEach(relation -> checkRead(new Read(relation, Actor.SESSION, List.of()), false));
@@ -183,6 +188,7 @@ public final class Redefinitions {
                                 ? now.hasDroppedColumn(number)
                                 : now.lacksColumn(number, column.name());
                 note("a column of table", table.name(), Standing.of(!isGone), decidesRows);
+                checkFields(SqlType.of(column.type()));
                 if (decidesRows) {
                     checkType(column);
                 }
@@ -242,16 +248,35 @@ public final class Redefinitions {
                 .collect(Collectors.toMap(GeneratedColumn::id, GeneratedColumn::expression));
     }
 
+    /** A stored value keeps the fields that its type has dropped since. Types are described late, so {@code live} cannot vouch for one. */
+    private void checkFields(SqlType stored) {
+        if (stored.scalar().identity() instanceof UserType type && !type.isEnum()) {
+            Optional<List<SourceType.Field>> fields =
+                    SourceType.of(then.namespace.database(), type).flatMap(SourceType::fields);
+            note(
+                    "type",
+                    type.typeName(),
+                    outlineOf(type)
+                            .map(now -> standing(Optional.of(now), () -> false))
+                            .orElse(Standing.of(fields.isEmpty() || then.position == live.position)),
+                    false);
+            fields.orElse(List.of()).forEach(field -> checkFields(SqlType.parse(field.type())));
+        }
+    }
+
+    private Optional<ObjectOutline> outlineOf(UserType type) {
+        return record.named(Kind.TYPE_OUTLINE, type.schema(), type.typeName())
+                .flatMap(oid -> record.outline(Kind.TYPE_OUTLINE, oid));
+    }
+
     /** Texts and settings name labels and fields as they are called now. */
     private void checkType(Column column) {
         if (SqlType.of(column.type()).scalar().identity() instanceof UserType type
                 && !partsOf(type, then).isEmpty()) {
-            Optional<ObjectOutline> now = record.named(Kind.TYPE_OUTLINE, type.schema(), type.typeName())
-                    .flatMap(oid -> record.outline(Kind.TYPE_OUTLINE, oid));
             note(
                     "type",
                     type.typeName(),
-                    standing(now, () -> partsOf(type, then).equals(partsOf(type, live))),
+                    standing(outlineOf(type), () -> partsOf(type, then).equals(partsOf(type, live))),
                     true);
         }
     }
@@ -279,23 +304,45 @@ public final class Redefinitions {
     }
 
     /** Within a rule of access, the plan has the newest query in place of the position's. */
-    private static boolean isDefinedAs(Relation.SourceView used, SourceView earlier, SourceView now) {
+    private boolean isDefinedAs(Relation.SourceView used, SourceView earlier, SourceView now) {
         Predicate<SourceView.Definition> isUsed =
                 definition -> definition.query().equals(Optional.of(used.sql()));
         return now.definition().filter(isUsed).stream()
                 .anyMatch(later -> (used.invoker() || !now.heading().invoker())
                         && (used.barrier() || !now.heading().barrier())
-                        && earlier.definition().filter(isUsed).stream().allMatch(it -> readsSameColumns(it, later)));
+                        && earlier.definition().filter(isUsed).stream().allMatch(it -> bindAlike(it, later)));
     }
 
-    /** Equal texts differ if columns have swapped their names between them. */
-    private static boolean readsSameColumns(SourceView.Definition earlier, SourceView.Definition later) {
+    /** Equal texts differ if their names were bound to other relations, columns or functions. */
+    private boolean bindAlike(SourceView.Definition earlier, SourceView.Definition later) {
         return earlier.inputs().stream()
-                .allMatch(input -> later.inputs().stream()
-                        .filter(same -> same.oid() == input.oid())
-                        .allMatch(same -> same.columns().stream()
+                        .allMatch(input -> later.inputs().stream().anyMatch(now -> continues(input, now)))
+                && earlier.calls().stream()
+                        .allMatch(call -> later.calls().stream().anyMatch(now -> continues(call, now)));
+    }
+
+    /** The read of a dropped relation is itself checked against what has its name now. */
+    private boolean continues(SourceView.Input earlier, SourceView.Input later) {
+        return earlier.namespace().equals(later.namespace())
+                && earlier.name().equals(later.name())
+                && (earlier.oid() == later.oid()
+                        ? later.columns().stream()
                                 .filter(SourceView.InputColumn::used)
-                                .allMatch(input.columns()::contains)));
+                                .allMatch(earlier.columns()::contains)
+                        : record.isDropped(Kind.RELATION, earlier.oid())
+                                && then.namespace
+                                        .views()
+                                        .nameOf(earlier.oid())
+                                        .flatMap(
+                                                name -> record.named(Kind.RELATION_OUTLINE, name.schema(), name.name()))
+                                        .equals(Optional.of(later.oid())));
+    }
+
+    /** So is the call of a dropped function. */
+    private boolean continues(SourceFunction.Ref earlier, SourceFunction.Ref later) {
+        return earlier.namespace().equals(later.namespace())
+                && earlier.name().equals(later.name())
+                && (earlier.oid() == later.oid() || record.isDropped(Kind.FUNCTION, earlier.oid()));
     }
 
     /** One that has been dropped may be called only if an equal one, with the same callers, has taken its place. */
@@ -311,6 +358,35 @@ public final class Redefinitions {
         } else {
             note("function", used.name(), ofFunction(used), decidesRows);
         }
+        List<SourceFunction> seen = functionsSeenBy(used);
+        for (QualifiedName called : LateBoundCalls.in(used, then.namespace.database(), record)) {
+            for (long overload : record.allNamed(Kind.FUNCTION_OUTLINE, called.schema(), called.name())) {
+                note("function", called.name(), ofOverload(seen, called, overload), decidesRows);
+            }
+        }
+    }
+
+    /** An overload that a quoted body could not choose here may take its call at the source. */
+    private Standing ofOverload(List<SourceFunction> seen, QualifiedName name, long oid) {
+        List<SourceFunction> candidates = seen.stream()
+                .filter(known ->
+                        known.name().equals(name.name()) && known.namespace().equals(name.schema()))
+                .toList();
+        return !record.isDropped(Kind.FUNCTION, oid) && candidates.stream().anyMatch(known -> known.oid() == oid)
+                ? Standing.SAME
+                : standing(
+                        record.outline(Kind.FUNCTION_OUTLINE, oid),
+                        () -> SourceFunction.find(live.namespace.database(), oid).stream()
+                                .anyMatch(now -> candidates.stream()
+                                        .anyMatch(known -> known.signature().equals(now.signature()))));
+    }
+
+    /** Within a rule of access, the plan has chosen among the newest. */
+    private List<SourceFunction> functionsSeenBy(SourceFunction caller) {
+        return caller.sql().filter(SourceFunction.Sql::definer).isPresent()
+                        || !then.namespace.functions().contains(caller)
+                ? record.definitions().functions()
+                : then.namespace.functions();
     }
 
     private Standing ofFunction(SourceFunction used) {
@@ -323,7 +399,7 @@ public final class Redefinitions {
                                 .anyMatch(now -> areAlike(used, now)));
     }
 
-    private static boolean areAlike(SourceFunction one, SourceFunction other) {
+    private boolean areAlike(SourceFunction one, SourceFunction other) {
         return one.namespace().equals(other.namespace())
                 && one.name().equals(other.name())
                 && one.signature().equals(other.signature())
@@ -334,7 +410,7 @@ public final class Redefinitions {
                                         && body.definition()
                                                 .query()
                                                 .equals(later.definition().query())
-                                        && readsSameColumns(body.definition(), later.definition())));
+                                        && bindAlike(body.definition(), later.definition())));
     }
 
     /** Of an object that the position has too. */

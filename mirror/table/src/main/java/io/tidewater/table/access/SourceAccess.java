@@ -3,7 +3,9 @@ package io.tidewater.table.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
@@ -83,7 +85,7 @@ public final class SourceAccess {
 
     public record Settings(Map<String, String> values) {}
 
-    private record Outlines(Map<Long, ObjectOutline> byOid, Map<Long, Long> oidsByName) {}
+    private record Outlines(Map<Long, ObjectOutline> byOid, ListMultimap<Long, Long> oidsByName) {}
 
     private final Attributes entries;
     private final Definitions definitions;
@@ -247,15 +249,20 @@ public final class SourceAccess {
 
     /** The oid of the object that has this name now. */
     public Optional<Long> named(Kind kind, String schema, String name) {
-        return Optional.ofNullable(outlines(kind).oidsByName.get(ObjectOutline.nameOf(schema, name)));
+        return allNamed(kind, schema, name).stream().findAny();
+    }
+
+    /** The same for functions, of which several may share a name. */
+    public List<Long> allNamed(Kind kind, String schema, String name) {
+        return outlines(kind).oidsByName.get(ObjectOutline.nameOf(schema, name));
     }
 
     private Outlines outlines(Kind kind) {
         return outlines.computeIfAbsent(kind, _ -> {
             Map<Long, ObjectOutline> byOid = all(kind, ObjectOutline.class);
-            Map<Long, Long> oids = new HashMap<>();
+            ImmutableListMultimap.Builder<Long, Long> oids = ImmutableListMultimap.builder();
             byOid.forEach((oid, outline) -> oids.put(outline.name(), oid));
-            return new Outlines(byOid, oids);
+            return new Outlines(byOid, oids.build());
         });
     }
 

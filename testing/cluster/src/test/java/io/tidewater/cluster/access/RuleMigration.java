@@ -38,6 +38,25 @@ enum RuleMigration {
     SWAP_A_VIEW("""
             CREATE VIEW fresh AS SELECT id FROM docs WHERE id = ?; ALTER VIEW allowed RENAME TO former#; ALTER VIEW fresh RENAME TO allowed""", "lent()", "by_view"),
     SHADOW_A_VIEW("CREATE OR REPLACE VIEW common AS SELECT ? AS id", "searched()"),
+    MASK_THE_TABLE_OF_A_VIEW("""
+            ALTER TABLE people RENAME TO raw#; CREATE VIEW people AS SELECT id FROM raw# WHERE id = ?;
+            CREATE OR REPLACE VIEW masked AS SELECT id FROM people; GRANT SELECT ON masked TO ann""", "masked"),
+    SWAP_THE_TABLES_OF_A_VIEW("""
+            ALTER TABLE many RENAME TO swapped; ALTER TABLE few RENAME TO many; ALTER TABLE swapped RENAME TO few;
+            CREATE OR REPLACE VIEW surplus AS SELECT id FROM many EXCEPT SELECT id FROM few; GRANT SELECT ON surplus TO ann""", "surplus"),
+    OVERLOAD_A_FUNCTION(
+            "CREATE OR REPLACE FUNCTION mask(n int) RETURNS int LANGUAGE sql AS 'SELECT ?'; GRANT SELECT ON overloaded TO ann",
+            "overloaded"),
+    OVERLOAD_A_BUILT_IN(
+            "CREATE OR REPLACE FUNCTION round(n int) RETURNS int LANGUAGE sql AS 'SELECT ?'; GRANT SELECT ON rounded TO ann",
+            "rounded"),
+    OVERLOAD_OFF_THE_PATH("CREATE OR REPLACE FUNCTION @_base.abs(n int) RETURNS int LANGUAGE sql AS 'SELECT ?'"),
+    DROP_A_FIELD("ALTER TYPE card DROP ATTRIBUTE IF EXISTS pin; GRANT SELECT ON cards TO ann", "cards"),
+    DROP_AN_INNER_FIELD("ALTER TYPE code DROP ATTRIBUTE IF EXISTS pin; GRANT SELECT ON safes TO ann", "safes"),
+    NARROW_AND_GRANT_A_VIEW_OF_THE_COMPANION(
+            "CREATE OR REPLACE VIEW tagged AS SELECT xmlelement(name a, ?)::text AS id; GRANT SELECT ON tagged TO ann",
+            "tagged"),
+    GRANT_WHAT_IS_UNCHANGED("GRANT SELECT ON marked, absolute, claimed TO ann"),
     RECREATE_A_VIEW("DROP VIEW shown; CREATE VIEW shown AS SELECT id FROM docs", "shown"),
     RECREATE_A_VIEW_AS_IT_WAS(
             "DROP VIEW report; CREATE VIEW report AS SELECT id FROM docs; GRANT SELECT ON report TO ann", "report"),
@@ -82,7 +101,17 @@ enum RuleMigration {
             "report",
             "model",
             "facts",
-            "totals");
+            "totals",
+            "masked",
+            "surplus",
+            "overloaded",
+            "rounded",
+            "absolute",
+            "cards",
+            "safes",
+            "claimed",
+            "tagged",
+            "marked");
 
     private static final String SCHEMA = """
             CREATE SCHEMA @; GRANT USAGE ON SCHEMA @ TO ann; SET search_path = @; CREATE ROLE @_staff ROLE ann; CREATE ROLE @_guests;
@@ -116,7 +145,19 @@ enum RuleMigration {
             CREATE VIEW over_policy AS SELECT id FROM kept; ALTER VIEW over_policy OWNER TO keeper; GRANT SELECT ON kept TO keeper;
             CREATE TABLE model AS SELECT id FROM docs; CREATE TABLE facts AS TABLE model; CREATE TABLE totals AS TABLE model;
             GRANT SELECT ON ALL TABLES IN SCHEMA @ TO ann; REVOKE SELECT ON docs, members, kept, allowed FROM ann;
-            CREATE VIEW unshown AS SELECT id FROM docs; CREATE VIEW listed AS SELECT 9 AS id; CREATE VIEW filtered AS SELECT id FROM docs WHERE visible(id)""";
+            CREATE VIEW unshown AS SELECT id FROM docs; CREATE VIEW listed AS SELECT 9 AS id; CREATE VIEW filtered AS SELECT id FROM docs WHERE visible(id);
+            CREATE TABLE people AS TABLE model; CREATE VIEW masked AS SELECT id FROM people;
+            CREATE TABLE many AS TABLE model; CREATE TABLE few AS SELECT 1 AS id; CREATE VIEW surplus AS SELECT id FROM many EXCEPT SELECT id FROM few;
+            CREATE FUNCTION mask(n bigint) RETURNS int LANGUAGE sql AS 'SELECT n::int';
+            CREATE FUNCTION by_mask(n int) RETURNS int LANGUAGE sql AS 'SELECT @.mask(n)';
+            CREATE FUNCTION by_round(n int) RETURNS int LANGUAGE sql SET search_path = @ AS 'SELECT round(n)::int';
+            CREATE FUNCTION by_abs(n int) RETURNS int LANGUAGE sql SET search_path = @ AS 'SELECT abs(n)';
+            CREATE VIEW overloaded AS SELECT by_mask(id) AS id FROM docs; CREATE VIEW rounded AS SELECT by_round(id) AS id FROM docs;
+            CREATE VIEW absolute AS SELECT by_abs(id) AS id FROM docs;
+            CREATE TYPE card AS (holder int, pin int); CREATE TABLE cards AS SELECT (1, 9)::card AS id;
+            CREATE TYPE code AS (holder int, pin int); CREATE TYPE safe AS (codes code[]); CREATE TABLE safes AS SELECT ROW(ARRAY[(1, 9)::code])::safe AS id;
+            CREATE TYPE pair AS (a int, b int); CREATE TABLE claimed AS SELECT (1, 2)::pair AS id;
+            CREATE VIEW tagged AS SELECT xmlelement(name a, 9)::text AS id; CREATE VIEW marked AS SELECT xmlelement(name a, 9)::text AS id""";
 
     private final String sql;
     private final ImmutableSet<String> touched;
