@@ -169,8 +169,15 @@ class HiddenDdlTest extends OnEachVersion {
 
     @Test
     void theTruncationOfAPartitionDoesNotHideThatItWasUnlogged() {
-        assertUnloggedIsNotHiddenBy(
-                Map.of("emptied", "TRUNCATE #_1", "whole", "TRUNCATE #", "dropped", "TRUNCATE #_1; DROP TABLE #_1"));
+        assertUnloggedIsNotHiddenBy(Map.of(
+                "emptied",
+                "TRUNCATE #_1",
+                "whole",
+                "TRUNCATE #",
+                "replicated",
+                "SET LOCAL session_replication_role = replica; TRUNCATE #_1",
+                "dropped",
+                "TRUNCATE #_1; DROP TABLE #_1"));
     }
 
     @Test

@@ -40,9 +40,10 @@ BEGIN
   IF guarded AND present = '{}' AND part.relispartition AND part.relkind = 'r' AND part.reltoastrelid = 0 THEN
     BEGIN
       EXECUTE format('LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE NOWAIT;
-        CREATE TRIGGER @mirror@_truncate_%s_%s AFTER TRUNCATE ON %1$s EXECUTE FUNCTION @mirror@.on_truncate()',
+        CREATE TRIGGER @mirror@_truncate_%s_%s AFTER TRUNCATE ON %1$s EXECUTE FUNCTION @mirror@.on_truncate();
+        ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER @mirror@_truncate_%2$s_%3$s',
         part.oid::regclass, part.oid, xid(pg_current_xact_id()));
-    EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation THEN
+    EXCEPTION WHEN lock_not_available OR object_in_use OR syntax_error_or_access_rule_violation THEN
     END;
   END IF;
 END $$;
