@@ -102,6 +102,11 @@ final class Attempts {
         return Stream.of(VALUE, CODE, MESSAGE, CAUGHT).anyMatch(value::isCallOf);
     }
 
+    /** Whether it holds an error that a body in PL/pgSQL raises, also in a subquery. */
+    static boolean canRaise(Expr value) {
+        return Checks.allParts(value).anyMatch(part -> part.isCallOf(FAILURE));
+    }
+
     static boolean canBeCaught(String code) {
         return Stream.concat(OF_THE_NODE.stream(), NEVER_CAUGHT.stream()).noneMatch(code::startsWith);
     }

@@ -69,6 +69,13 @@ final class Checks extends PlanMapper {
                 && surelyComputes(open.getFirst(), part);
     }
 
+    /** Those in its subqueries too. */
+    static Stream<Expr> allParts(Expr value) {
+        List<Expr> values = new ArrayList<>();
+        Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()).walk(step -> values.addAll(step.expressions()));
+        return values.stream().flatMap(each -> each.parts().stream());
+    }
+
     /** A filter for a function's rows, which {@link #inFrontOfSets} takes away. */
     static Expr ofSet(Expr check) {
         return check.equals(Core.TRUE) ? check : Call.of(OF_SET, SqlType.BOOL, check);

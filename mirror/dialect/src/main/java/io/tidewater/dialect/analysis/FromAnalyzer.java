@@ -69,14 +69,17 @@ final class FromAnalyzer {
             case Source.Table table -> table(table);
             case Source.Derived derived ->
                 aliased(
-                        analysis.queries
-                                .analyze(derived.query(), derived.lateral() ? outer.inner(before) : outer)
-                                .asInput(functions)
+                        analysis.policies
+                                .unread
+                                .noted(analysis.queries
+                                        .analyze(derived.query(), derived.lateral() ? outer.inner(before) : outer)
+                                        .asInput(functions))
                                 // Some outer joins keep a lateral subquery from being pulled up.
                                 .refolded(folding -> derived.lateral() ? folding.doubted() : folding),
                         "",
                         derived.alias());
-            case Source.Function function -> function(function, outer.inner(before));
+            case Source.Function function ->
+                analysis.policies.unread.ofFunction(function(function, outer.inner(before)), before);
             case Source.Join join -> join(join, before);
             case Source.Sampled sampled -> sampled(sampled);
             case Source.Renamed renamed ->

@@ -83,10 +83,14 @@ final class FunctionInliner {
                 ? Core.unnest(afterArguments(plain, site.arrayOf(asValues(plain, set(plain)))))
                 : afterArguments(
                         plain,
-                        Strictness.of(
-                                analysis,
+                        UnreadArguments.before(
+                                analysis.functions,
                                 plain,
-                                analysis.bodies.analyze(plain, body -> single(plain, body), ProcedureInliner::value)));
+                                Strictness.of(
+                                        analysis,
+                                        plain,
+                                        analysis.bodies.analyze(
+                                                plain, body -> single(plain, body), ProcedureInliner::value))));
         if (value.contains(
                 part -> part instanceof Expr.Subquery inner && inner.query().isVolatile())) {
             // The engine would not run it anew for each call.
@@ -171,18 +175,22 @@ final class FunctionInliner {
 
     private Rows set(Invocation call) {
         Rows rows = analysis.bodies.analyze(call, body -> declared(call, query(call, body)), ProcedureInliner::rows);
-        List<Expr> present = Strictness.conditions(call);
+        List<Expr> conditions = new ArrayList<>(UnreadArguments.ofSet(call));
+        conditions.addAll(Strictness.conditions(call));
+        boolean raises = !call.isProcedural() && rows.values().stream().anyMatch(Attempts::canRaise);
         boolean hides = hidesRows(call);
-        if (present.isEmpty() && !hides) {
+        if (conditions.isEmpty() && !hides && !raises) {
             return rows;
         }
-        Input all = rows.asInput(analysis.functions);
+        Input all = raises
+                ? analysis.policies.unread.noted(rows.asInput(analysis.functions))
+                : rows.asInput(analysis.functions);
         if (hides) {
             DefinerArguments.check(call, all.plan());
         }
         Input shown = hides ? analysis.views.fenced(all) : all;
         return new Rows(
-                Plan.Select.of(shown.plan(), present, List.of()).arranged(Plan.Arrangement.ordered(shown.order())),
+                Plan.Select.of(shown.plan(), conditions, List.of()).arranged(Plan.Arrangement.ordered(shown.order())),
                 shown.names().columns(),
                 shown.sequence());
     }

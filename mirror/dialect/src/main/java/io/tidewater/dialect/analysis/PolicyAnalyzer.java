@@ -26,6 +26,8 @@ final class PolicyAnalyzer {
     /** See {@link Readers#call}. */
     private record Open(Relation.Table table, int call) {}
 
+    final UnreadColumns unread = new UnreadColumns(this);
+
     private final Analysis analysis;
 
     /** The tables whose policies are being analyzed. */
@@ -64,6 +66,7 @@ final class PolicyAnalyzer {
                     .map(FunctionCatalog::ofPolicies)
                     .orElse(analysis.catalog);
             for (Expr condition : analysis.under(newest, () -> conditions(table, security.get(), columns))) {
+                unread.requireReadBy(condition);
                 rows = condition.equals(Core.TRUE)
                         ? rows
                         : Barrier.around(rows, Core.conjuncts(SkippedCalls.guarded(condition)));

@@ -8,10 +8,13 @@ import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.rewrite.Junctions;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Procedure;
@@ -28,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +60,7 @@ final class ProcedureInliner {
     private List<Course.Event> events = new ArrayList<>();
 
     private Place place = Place.START;
+    private int openHandlers;
 
     /** Some steps, and the place after them. */
     private record Stretch(Course course, Place end) {}
@@ -87,10 +92,38 @@ final class ProcedureInliner {
                 .map(column -> new NamedValue(column.name(), Expr.nothing(column.type())))
                 .toList();
         return filtered(
-                returned.stream()
-                        .reduce((left, right) -> open(analysis.queries.unionAll(left, right)))
-                        .orElseGet(() -> Rows.of(Plan.Values.ONE_ROW, List.of(Expr.bool(false)), nulls)),
+                switch (returned.size()) {
+                    case 0 -> Rows.of(Plan.Values.ONE_ROW, List.of(Expr.bool(false)), nulls);
+                    case 1 -> returned.getFirst();
+                    default -> returnedInTurn();
+                },
                 check);
+    }
+
+    private Rows returnedInTurn() {
+        Rows all = IntStream.range(0, returned.size())
+                .mapToObj(this::numbered)
+                .reduce((left, right) -> open(analysis.queries.unionAll(left, right)))
+                .orElseThrow();
+        int width = call.columns().size();
+        return new Rows(
+                all.select(),
+                all.columns().subList(0, width),
+                Sequence.by(all.values().stream()
+                        .skip(width)
+                        .map(SortKey::ascending)
+                        .toList()));
+    }
+
+    /** With two more columns: the query's turn, and each row's place in the query's own order, if it has one. */
+    private Rows numbered(int turn) {
+        Input rows = returned.get(turn).asInput(functions);
+        List<SortKey> order = rows.knownOrder().keys();
+        List<NamedValue> columns = new ArrayList<>(rows.names().columns());
+        columns.add(new NamedValue("", Expr.integer(turn)));
+        columns.add(new NamedValue(
+                "", order.isEmpty() ? Expr.integer(0) : Aggregate.numbering(AggregateFunction.ROW_NUMBER, order)));
+        return Rows.of(rows.plan(), List.of(), columns);
     }
 
     private Expr outcome(Expr ofEnd) {
@@ -165,6 +198,7 @@ final class ProcedureInliner {
             switch (step) {
                 case Procedure.Assign(var target, var value) -> assign(List.of(target), List.of(analyze(value)));
                 case Procedure.Fetch fetch -> fetch(fetch);
+                case Procedure.Compute(Node.Name name) when namesCaughtError(name) -> {}
                 case Procedure.Compute(var value) -> compute(Casts.known(functions, analyze(value)));
                 case Procedure.If(var test, var then, var otherwise) -> {
                     Expr condition = Junctions.isTrue(compute(converted(analyze(test), SqlType.BOOL)));
@@ -252,8 +286,19 @@ final class ProcedureInliner {
         });
         branch(
                 catches,
-                from(place.where(catches).with(atError), () -> follow(handler.steps())),
+                from(place.where(catches).with(atError), () -> followHandler(handler)),
                 from(place.where(Core.not(catches)), () -> handle(block, handlers.subList(1, handlers.size()))));
+    }
+
+    private void followHandler(Procedure.Handler handler) {
+        openHandlers++;
+        follow(handler.steps());
+        openHandlers--;
+    }
+
+    /** Reading such a variable cannot fail. */
+    private boolean namesCaughtError(Node.Name name) {
+        return openHandlers > 0 && OF_ERRORS.contains(String.join(".", name.parts()));
     }
 
     private void set(NamedValue variable) {
@@ -276,17 +321,15 @@ final class ProcedureInliner {
 
     private void fetch(Procedure.Fetch fetch) {
         Rows rows = query(fetch.query());
-        Expr found = analyze(new Node.Exists(fetch.query()));
         List<String> targets = fetch.targets();
         if (targets.isEmpty()) {
             if (rows.values().stream().anyMatch(this::canFail)) {
                 throw refusal("it uses PERFORM for more than FOUND");
             }
-            setFound(compute(found));
+            setFound(compute(analyze(new Node.Exists(fetch.query()))));
             return;
         }
-        // It has no risks but those of the values.
-        Expr guardedFound = guarded(found);
+        Expr found = hasRows(fetch.query());
         List<Expr> values = analysis.inliner.firstValues(rows);
         if (targets.size() == 1 && records.contains(targets.getFirst())) {
             set(new NamedValue(targets.getFirst(), Core.row(NamedValue.names(rows.columns()), compute(values))));
@@ -294,7 +337,12 @@ final class ProcedureInliner {
             DeclaredTypes.requireCount(values.size(), targets.size());
             assign(targets, values);
         }
-        setFound(guardedFound);
+        setFound(found);
+    }
+
+    /** For a query whose values are computed. It has no risks but theirs. */
+    private Expr hasRows(Query query) {
+        return guarded(analysis.policies.unread.unnoted(() -> analyze(new Node.Exists(query))));
     }
 
     /** A declared variable of that name hides PostgreSQL's own. */
@@ -328,7 +376,7 @@ final class ProcedureInliner {
         } else {
             guard.earlyRisks().forEach(this::compute);
         }
-        setFound(guarded(analyze(new Node.Exists(query))));
+        setFound(hasRows(query));
     }
 
     private Input result(Query query) {

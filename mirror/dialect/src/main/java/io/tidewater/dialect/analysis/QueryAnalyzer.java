@@ -81,7 +81,10 @@ final class QueryAnalyzer {
     }
 
     private Definition plain(Query.CommonTable table, Scope scope) {
-        Input rows = analyze(table.query(), scope).asInput(analysis.functions).named(table.name(), table.columns());
+        Input rows = analysis.policies
+                .unread
+                .noted(analyze(table.query(), scope).asInput(analysis.functions))
+                .named(table.name(), table.columns());
         return Definition.of(
                 table,
                 rows.refolded(folding -> rows.plan().isVolatile()

@@ -22,12 +22,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A policy's function in PL/pgSQL gives PostgreSQL's rows and errors, or is refused. */
 class PolicyHelpersIT {
     private static final int HELPERS_PER_SEED = 25;
+    private static final AtomicInteger TABLES = new AtomicInteger();
 
     @TempDir
     static Path dir;
@@ -110,6 +113,9 @@ class PolicyHelpersIT {
                 Arguments.of("raise_before_set", "SETOF int", "org NOT IN (SELECT @)", """
                         BEGIN IF NOT EXISTS (SELECT FROM staff WHERE who = me()) THEN RAISE 'stranger'; END IF;
                         RETURN QUERY SELECT shop FROM staff WHERE who = me(); END"""),
+                Arguments.of("logging_handler", "bool", "@", """
+                        BEGIN RETURN wanted = me()::int;
+                        EXCEPTION WHEN OTHERS THEN RAISE WARNING '% %', SQLSTATE, SQLERRM; RETURN false; END"""),
                 Arguments.of("error_of_declare", "int", "org = @", """
                         DECLARE mine int := me()::int; BEGIN RETURN mine; EXCEPTION WHEN OTHERS THEN RETURN 1; END"""),
                 Arguments.of(
@@ -140,6 +146,104 @@ class PolicyHelpersIT {
         cluster.awaitPostgres();
 
         assertThat(read(table, body, 1)).allMatch(Reading::isExact);
+    }
+
+    private static Stream<Policy> unreadCalls() {
+        String procedure = "(o int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE u int; BEGIN %s; RETURN true; END $$";
+        String test = "(u int, o int) RETURNS bool LANGUAGE sql STABLE %s AS 'SELECT %s'";
+        String set = "(u int) RETURNS SETOF int LANGUAGE sql %s AS 'SELECT shop FROM staff'";
+        return Stream.of("own_shop()", "own_number()")
+                .flatMap(call -> Stream.of(
+                                new Policy("@(org)", procedure.formatted("PERFORM * FROM #")),
+                                new Policy("@(org)", procedure.formatted("PERFORM * FROM abs(#)")),
+                                new Policy("@(org)", procedure.formatted("SELECT 1 INTO u FROM #")),
+                                new Policy(
+                                        "@(org)", procedure.formatted("IF me() <> '0' THEN PERFORM * FROM #; END IF")),
+                                new Policy(
+                                        "EXISTS (SELECT FROM # u, staff WHERE shop = org)", "() RETURNS int RETURN 1"),
+                                new Policy("EXISTS (SELECT FROM @())", "() RETURNS int RETURN #"),
+                                new Policy("@(#, org)", test.formatted("SECURITY DEFINER", "o < 3")),
+                                new Policy("@(#, org)", test.formatted("SECURITY DEFINER", "o < 9 OR u = 1")),
+                                new Policy("@(#, org)", test.formatted("SET search_path = public", "o < 3")),
+                                new Policy("@(#, org)", test.formatted("", "o IN (SELECT shop FROM staff)")),
+                                new Policy("@(#, org)", test.formatted("", "o < 3")),
+                                new Policy("org IN (SELECT @(#))", set.formatted("")),
+                                new Policy("org IN (SELECT * FROM @(#))", set.formatted("SECURITY DEFINER")))
+                        .map(form -> new Policy(
+                                form.condition().replace("#", call),
+                                form.function().replace("#", call))));
+    }
+
+    @Test
+    void aHelperRaisesThoughItsValueIsUnread() throws SQLException {
+        assertThat(readUnder(unreadCalls())).allMatch(Reading::isExact);
+    }
+
+    @Test
+    void aHelperInAnUnreadColumnRaisesOrIsRefused() throws SQLException {
+        Stream<String> forms = Stream.of(
+                "PERFORM * FROM (SELECT own_shop()) u",
+                "PERFORM * FROM (VALUES (own_shop()), (1)) u",
+                "SELECT a INTO n FROM (SELECT * FROM (SELECT 1 a, own_shop()) u) v",
+                "RETURN EXISTS (SELECT * FROM (SELECT own_shop()) u)",
+                "RETURN EXISTS (WITH u AS (SELECT own_shop()) SELECT FROM u)",
+                "RETURN EXISTS (WITH u AS (SELECT * FROM own_shop()) SELECT FROM u, own_number())",
+                "RETURN o NOT IN (WITH u AS (SELECT * FROM own_shops()) SELECT * FROM u)");
+
+        assertThat(readUnder(forms.map(steps -> new Policy(
+                        "@(org)",
+                        "(o int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN %s; RETURN true; END $$"
+                                .formatted(steps)))))
+                .allMatch(each -> each.isExact() || each.isRefused());
+    }
+
+    @Test
+    void aHelperInAColumnThatIsReadIsNotRefused() throws SQLException {
+        Stream<String> forms = Stream.of(
+                "SELECT s INTO n FROM (SELECT own_shop() s) u; RETURN FOUND AND o = n",
+                "RETURN o IN (WITH u AS (SELECT own_shop() s) SELECT s FROM u)");
+
+        assertThat(readUnder(forms.map(steps -> new Policy(
+                        "@(org)",
+                        "(o int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN %s; END $$"
+                                .formatted(steps)))))
+                .allMatch(Reading::isExact);
+    }
+
+    @Test
+    void theQueriesOfASetKeepTheirOrder() throws SQLException {
+        Stream<String> forms = Stream.of(
+                "org = (ARRAY(SELECT @()))[1]",
+                "org = (SELECT s FROM @() s LIMIT 1)",
+                "org = (SELECT (array_agg(s))[1] FROM @() s)",
+                "org IN (SELECT s FROM @() WITH ORDINALITY t(s, n) WHERE n = 1)");
+        assertThat(readUnder(forms.map(condition -> new Policy(condition, """
+                () RETURNS SETOF int LANGUAGE plpgsql STABLE AS $$ BEGIN
+                RETURN QUERY SELECT shop FROM staff WHERE who = me() ORDER BY shop DESC;
+                RETURN QUERY SELECT 4; RETURN QUERY SELECT 2; END $$"""))))
+                .allMatch(Reading::isExact);
+    }
+
+    /** @param function what follows its name, for which the condition has {@code @} */
+    private record Policy(String condition, String function) {}
+
+    private static List<Reading> readUnder(Stream<Policy> policies) throws SQLException {
+        Map<String, Policy> tables = new LinkedHashMap<>();
+        StringBuilder sql = new StringBuilder();
+        for (Policy policy : policies.toList()) {
+            String table = "secured_" + TABLES.incrementAndGet();
+            tables.put(table, policy);
+            sql.append(
+                    """
+                CREATE FUNCTION %1$s_f%2$s;
+                CREATE TABLE %1$s AS SELECT id, id AS org FROM generate_series(1, 4) id; GRANT SELECT ON %1$s TO alice;
+                ALTER TABLE %1$s ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON %1$s USING (%3$s);""".formatted(table, policy.function(), policy.condition().replace("@", table + "_f")));
+        }
+        update(source, sql.toString());
+        cluster.awaitPostgres();
+        return tables.entrySet().stream()
+                .flatMap(table -> read(table.getKey(), table.getValue().toString(), 1).stream())
+                .toList();
     }
 
     /** The whole table and one row, as each reader and in each executor. */
