@@ -58,13 +58,37 @@ class FunctionDescriptionTest extends OnEachVersion {
                 "SELECT count(*) FROM (SELECT DISTINCT * FROM people) s",
                 "SELECT count(DISTINCT s) FROM (TABLE people) s",
                 "SELECT count(b) FROM people p (a, b)",
-                "SELECT count(*) FROM people NATURAL JOIN teams");
+                "SELECT count(*) FROM people NATURAL JOIN teams",
+                "SELECT count(*) FROM handed_on() p WHERE p IS NOT NULL",
+                "SELECT count(handed_on) FROM public.handed_on()",
+                "SELECT count(p) FROM handed_on() WITH ORDINALITY p",
+                "SELECT count(p) FROM ROWS FROM (handed_on()) p",
+                "SELECT count(x) FROM (SELECT 1, handed_on() x) s",
+                "SELECT count(*) FROM (SELECT DISTINCT * FROM teams, handed_on()) s",
+                "SELECT count(j) FROM (people JOIN teams USING (id)) j",
+                "SELECT count(j) FROM ((teams JOIN people USING (id))) AS j",
+                "SELECT count(p.to_jsonb) FROM people p",
+                "SELECT count(p) FROM ONLY (people) p",
+                "SELECT count(p) FROM people * p",
+                "SELECT count(*) FROM people WHERE NULL IS DISTINCT FROM people",
+                "SELECT count(*) FROM people p WHERE $x$it's$x$ > 'a' AND p IS NULL AND '' = ''",
+                "SELECT count(*) FROM people p /* /* a */ it's */ WHERE p IS NULL AND '' = ''",
+                "WITH n AS (SELECT * FROM people) SELECT count(n) FROM n",
+                "SELECT count(p) AS p FROM people AS p, teams");
         List<String> named = List.of(
                 "SELECT count(*) FROM people WHERE id * 2 > 1",
                 "SELECT count(p.id) FROM people p JOIN people AS q ON q.id = p.id -- people, p",
                 "SELECT count(people.id) FROM teams, people",
                 "SELECT count(*) FROM people WHERE EXISTS (SELECT * FROM people WHERE id = 1)",
-                "SELECT count(t) FROM teams t, people p");
+                "SELECT count(t) FROM teams t, people p",
+                "SELECT count(p.id) FROM teams, public.handed_on() p",
+                "SELECT count(id) FROM handed_on()",
+                "SELECT (handed_on()).id::bigint",
+                "SELECT count(p.id) FROM (people p JOIN teams t ON (t.id = p.id))",
+                "SELECT coalesce((SELECT count(*) FROM people JOIN teams USING (id)), 0) n",
+                "SELECT count(s) FROM (SELECT t.* FROM teams t JOIN people p ON p.id = t.id) s",
+                "WITH n AS (SELECT count(id) FROM people) SELECT * FROM n",
+                "SELECT count(*) AS people FROM people");
         List<String> bodies = Stream.concat(whole.stream(), named.stream()).toList();
         rig.sql("""
                 CREATE TABLE people (id int PRIMARY KEY, ssn text); CREATE TABLE teams (id int PRIMARY KEY);
@@ -83,6 +107,34 @@ class FunctionDescriptionTest extends OnEachVersion {
         assertThat(List.of("handed_on", "of_field", "of_row"))
                 .filteredOn(name -> text(published, name).isPresent())
                 .containsExactly("handed_on", "of_field");
+    }
+
+    @Test
+    void aParsedQueryThatUsesTheWholeRowOfACallOrAJoinStaysOut() {
+        rig.sql("""
+                CREATE TABLE people (id int PRIMARY KEY, ssn text); CREATE TABLE teams (id int PRIMARY KEY);
+                CREATE TABLE notes (id int PRIMARY KEY); ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+                CREATE FUNCTION handed_on() RETURNS SETOF people LANGUAGE sql AS 'SELECT * FROM public.people'""");
+        List<String> queries = List.of(
+                "SELECT 1 FROM handed_on() p WHERE p::text = 'private'",
+                "SELECT 1 FROM handed_on() p WHERE p.ssn = 'private'",
+                "SELECT 1 FROM handed_on() WITH ORDINALITY p WHERE p::text = 'private'",
+                "SELECT 1 FROM ROWS FROM (handed_on(), abs(1)) p WHERE p::text = 'private'",
+                "SELECT handed_on()::text = 'private'",
+                "SELECT (handed_on()).ssn = 'private'",
+                "SELECT 1 FROM (people JOIN teams USING (id)) j WHERE j::text = 'private'",
+                "SELECT 1 FROM (handed_on() p JOIN teams USING (id)) j WHERE j::text = 'private'",
+                "SELECT 1 FROM handed_on() p WHERE p.id::text = 'by column'",
+                "SELECT (handed_on()).id::text = 'by field'");
+        queries.forEach(query -> rig.sql("""
+                CREATE VIEW v%1$d AS %2$s; CREATE FUNCTION f%1$d() RETURNS bool RETURN EXISTS (%2$s);
+                CREATE POLICY p%1$d ON notes USING (EXISTS (%2$s))""".formatted(queries.indexOf(query), query)));
+        rig.set("source.exclude_columns", "public.people.ssn");
+        rig.start();
+
+        assertThat(rig.settled().database().values().toString())
+                .doesNotContain("private")
+                .contains("by column", "by field");
     }
 
     @Test

@@ -45,6 +45,7 @@ BEGIN RETURN (
     UNION ALL SELECT format('it reads the column %s.%s, which is not mirrored', @mirror@.qualified_name(relation), (hidden).name)
     FROM uses, @mirror@.hidden_columns(relation)
     WHERE NOT allowed AND ((hidden).number = part OR @mirror@.has_whole_row(p.polqual::text, relation))
+    UNION ALL SELECT @mirror@.row_exposure(p.polqual::text)
     UNION ALL SELECT format('it uses %s, which may show what is excluded', name) FROM @mirror@.calls_of('pg_policy', p.oid) calls
     WHERE @mirror@.function_exposure(calls.oid::oid) IS NOT NULL
     UNION ALL SELECT excluded FROM @mirror@.excluded_inputs(ARRAY(SELECT relation FROM uses WHERE relkind = 'v'))) reasons(reason));

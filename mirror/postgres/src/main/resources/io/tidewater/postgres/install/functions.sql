@@ -108,40 +108,98 @@ BEGIN RETURN QUERY
   WHERE (name || '.' || word) COLLATE "default" ~ (value ->> 'column') AND word::text = ANY (p.proargnames) IS NOT TRUE;
 END $$;
 
--- Whether a quoted body may use all the columns of a table without naming them: by a star, by their places, or by a name for its row.
--- Where a function only hands on that table's rows, a star leaves out what the caller's would.
-CREATE OR REPLACE FUNCTION @mirror@.quotes_whole_row (routine oid, target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- The tokens of a quoted body. `lead_in` comes before a name and its qualifier, `clause` began its part of the query, and `closing` ends a bracket.
+-- What follows an obscure token may be misread: a dollar quote, a nested comment or a Unicode escape.
+CREATE OR REPLACE FUNCTION @mirror@.body_tokens (body text) RETURNS TABLE (
+  place bigint,
+  word text,
+  is_syntax boolean,
+  is_obscure boolean,
+  depth bigint,
+  closing bigint,
+  clause text,
+  lead_in text,
+  third_before text,
+  qualifier text,
+  before text,
+  after text,
+  second_after text,
+  alias text,
+  after_alias text
+) LANGUAGE sql STABLE AS $$
+  WITH tokens AS (
+    SELECT row_number() OVER (ORDER BY number) AS place,
+      CASE WHEN hit[1] ^@ '"' THEN replace(substr(hit[1], 2, greatest(length(hit[1]) - 2, 0)), '""', '"') ELSE folded END COLLATE "default" AS word,
+      folded = ANY (ARRAY(SELECT word FROM pg_get_keywords() WHERE catcode IN ('R', 'T'))) OR folded ~ '^[,;()]$' AS is_syntax,
+      folded ~ '^([$].*[$]|/[*]|u&")' AS is_obscure, (folded IN ('(', '['))::int AS opens, (folded IN (')', ']'))::int AS closes
+    FROM regexp_matches(body,
+      $re$--[^\n\r]*|/[*](?:[^*]|[*]+[^*/])*[*]+/|[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|(?:[uU]&)?"(?:[^"]|"")+"|[^[:space:][:cntrl:]!-#%-/:-@[-^`{-~]+|\S$re$,
+      'g') WITH ORDINALITY hits(hit, number), lower(hit[1] COLLATE "C") folded
+    WHERE folded !~ '^(--|/[*])' OR folded ~ '^/[*].*/[*]'),
+  nested AS (
+    SELECT *, sum(opens - closes) OVER w - opens AS depth, lag(word, 1, '') OVER w AS before, CASE lead(word) OVER w WHEN 'as' THEN 2 ELSE 1 END AS gap
+    FROM tokens WINDOW w AS (ORDER BY place)),
+  parted AS (
+    SELECT *, lead(place) OVER level AS closing, count(*) FILTER (WHERE before IN ('(', '[', ';')
+      OR is_syntax AND (word IN ('select', 'where', 'group', 'order', 'returning') OR word = 'from' AND before <> 'distinct')) OVER level AS part
+    FROM nested WINDOW level AS (PARTITION BY depth ORDER BY place))
+  SELECT place, word, is_syntax, is_obscure, depth, closing, first_value(word) OVER (PARTITION BY depth, part ORDER BY place),
+    lag(word, CASE before WHEN '.' THEN 3 ELSE 1 END, '') OVER w, lag(word, 3, '') OVER w, CASE before WHEN '.' THEN lag(word, 2) OVER w END,
+    before, lead(word, 1, ';') OVER w, lead(word, 2, ';') OVER w,
+    CASE WHEN NOT lead(is_syntax, gap, true) OVER w THEN lead(word, gap) OVER w END, lead(word, gap + 1) OVER w
+  FROM parted WINDOW w AS (ORDER BY place)
+$$;
+
+-- Whether a quoted body may use all the columns of a table without naming them: by a star, by their places, or by a name for its row or a join's.
+-- Where a function only hands on that table's rows, a star leaves out what the caller's would. So a call of it counts as the table's name does.
+CREATE OR REPLACE FUNCTION @mirror@.quotes_whole_row (routine oid, target oid) RETURNS boolean LANGUAGE plpgsql STABLE
+SET
+  jit = off AS $$
 DECLARE
-  lexeme text := $re$--[^\n]*|/[*](?:[^*]|[*]+[^*/])*[*]+/|[eE]'(?:[^'\\]|\\.)*'|'[^']*'|"(?:[^"]|"")+"|[^[:space:][:cntrl:]!-#%-/:-@[-^`{-~]+|\S$re$;
-  reserved text[];
   p pg_proc;
   relation record;
 BEGIN
   SELECT f.* INTO p FROM pg_proc f JOIN pg_language l ON l.oid = prolang WHERE f.oid = routine AND routine >= 16384 AND lanname = 'sql';
   IF NOT FOUND THEN RETURN false; END IF;
-  reserved := ARRAY(SELECT word FROM pg_get_keywords() WHERE catcode IN ('R', 'T'));
-  SELECT relname::text COLLATE "default" AS name, reltype AS type INTO relation FROM pg_class WHERE oid = target;
+  SELECT relname::text COLLATE "default" AS name, reltype AS type, ARRAY(SELECT attname::text COLLATE "default" FROM pg_attribute WHERE attrelid = target) AS columns
+  INTO relation FROM pg_class WHERE oid = target;
   RETURN (
-    WITH tokens AS (
-      SELECT place, CASE WHEN hit[1] ^@ '"' THEN replace(substr(hit[1], 2, length(hit[1]) - 2), '""', '"') ELSE folded END COLLATE "default" AS word,
-        folded = ANY (reserved) OR folded ~ '^[,;()]$' AS is_syntax
-      FROM regexp_matches(p.prosrc, lexeme, 'g') WITH ORDINALITY hits(hit, place), lower(hit[1] COLLATE "C") folded WHERE hit[1] !~ '^(--|/[*])'),
-    words AS MATERIALIZED (
-      SELECT word, is_syntax, lag(word, 1, '') OVER w AS before, lead(word, 1, ';') OVER w AS after, lag(word, 3, '') OVER w AS third_before,
-        lag(word, CASE WHEN follows_dot THEN 3 ELSE 1 END, '') OVER w AS clause, row_number() OVER w - CASE WHEN follows_dot THEN 2 ELSE 0 END AS start,
-        CASE WHEN NOT lead(is_syntax, gap, true) OVER w THEN lead(word, gap) OVER w END AS alias, lead(word, gap + 1) OVER w AS after_alias
-      FROM (SELECT *, lag(word) OVER w = '.' AS follows_dot, CASE lead(word) OVER w WHEN 'as' THEN 2 ELSE 1 END AS gap
-        FROM tokens WINDOW w AS (ORDER BY place)) placed WINDOW w AS (ORDER BY place)),
-    mentions AS MATERIALIZED (SELECT * FROM words WHERE word = relation.name AND after <> '.'),
-    names(name, declarations) AS (
-      SELECT coalesce(alias, word), count(*) FILTER (WHERE alias IS NOT NULL OR clause IN ('from', 'join', 'only') OR (SELECT count(*) FROM mentions) = 1)
+    WITH words AS MATERIALIZED (SELECT * FROM @mirror@.body_tokens(p.prosrc) WHERE (clause, before) <> ('select', 'as')),
+    calls AS MATERIALIZED (
+      SELECT *, (SELECT closing FROM words WHERE place = named.place + 1) AS ending FROM words named
+      WHERE CASE WHEN after = '(' THEN relation.type = ANY (ARRAY(SELECT prorettype FROM pg_proc WHERE proname = word::name)) END),
+    mentions AS MATERIALIZED (
+      SELECT place, word, lead_in, after, alias, after_alias FROM words WHERE word = relation.name AND after <> '.' AND place NOT IN (SELECT place FROM calls)
+      UNION ALL SELECT c.place, c.word, c.lead_in, e.after, e.alias, e.after_alias FROM calls c JOIN words e ON e.place = ending
+      WHERE c.lead_in IN ('join', 'lateral') OR c.clause = 'from' AND (c.lead_in = ',' OR c.lead_in = 'from'
+        AND NOT EXISTS (SELECT FROM words WHERE (before, word) = ('distinct', 'from') AND place IN (c.place - 1, c.place - 3)))),
+    names(name, declarations) AS MATERIALIZED (
+      SELECT coalesce(alias, word), count(*) FILTER (WHERE alias IS NOT NULL OR lead_in IN ('from', 'join', 'only') OR (SELECT count(*) FROM mentions) = 1)
       FROM mentions GROUP BY 1
       UNION ALL SELECT unnest(ARRAY[a.name, '$' || a.place]), 0 FROM @mirror@.function_arguments(p) a WHERE a.type = relation.type)
-    SELECT EXISTS (SELECT FROM names WHERE declarations < (SELECT count(*) FROM words WHERE word = name AND after <> '.'))
-      OR EXISTS (SELECT FROM mentions WHERE clause = 'table' OR (alias IS NOT NULL AND after_alias = '('))
-      OR EXISTS (TABLE names) AND EXISTS (SELECT FROM words WHERE word = 'natural' AND is_syntax
+    SELECT EXISTS (SELECT FROM names WHERE declarations < (SELECT count(*) FROM words WHERE word = name AND after <> '.'
+        AND (after <> '(' OR place IN (SELECT place FROM mentions))))
+      OR EXISTS (SELECT FROM mentions WHERE lead_in = 'table' OR after IN ('*', 'with') OR (alias IS NOT NULL AND after_alias = '('))
+      OR EXISTS (SELECT FROM words WHERE (before, word) = ('distinct', 'from') AND after IN (SELECT name FROM names) AND second_after <> '.')
+      -- A call outside FROM, other than (f()).column.
+      OR EXISTS (SELECT FROM calls c WHERE place NOT IN (SELECT place FROM mentions) AND NOT (lead_in = '(' AND EXISTS (
+        SELECT FROM words WHERE place = ending + 1 AND (word, after) = (')', '.') AND second_after = ANY (relation.columns))))
+      -- t.f means f(t).
+      OR EXISTS (SELECT FROM words WHERE CASE WHEN qualifier IN (SELECT name FROM names) AND after <> '(' AND word <> ALL (relation.columns)
+        THEN (SELECT count(*) FROM pg_proc WHERE proname = word::name) > 0 END)
+      -- The alias of ONLY (t), or of a join.
+      OR EXISTS (SELECT FROM words b WHERE CASE WHEN word = '(' AND EXISTS (SELECT FROM mentions WHERE place BETWEEN b.place AND b.closing)
+        THEN before = 'only' OR EXISTS (SELECT FROM words WHERE place = b.closing AND (alias IS NOT NULL OR (b.before, after) = ('(', ')')))
+          AND (SELECT bool_or(word = 'join') AND NOT bool_or(word = 'select') FROM words
+            WHERE is_syntax AND depth = b.depth + 1 AND place BETWEEN b.place AND b.closing) END)
+      OR EXISTS (SELECT FROM words WHERE is_obscure) AND (EXISTS (TABLE names) OR EXISTS (SELECT FROM @mirror@.body_words(routine)
+        WHERE word = relation.name::name OR relation.type = ANY (ARRAY(SELECT prorettype FROM pg_proc WHERE proname = word))))
+      OR EXISTS (TABLE names) AND EXISTS (SELECT FROM words star WHERE word = 'natural' AND is_syntax
         OR word = '*' AND (before IN ('.', 'select', ',') OR after IN (',', 'from')) AND (third_before, before) <> ('exists', 'select')
-          AND NOT (start = 2 AND after = 'from' AND p.prorettype = relation.type AND NOT EXISTS (
+          -- A bare star stands for what its own query names after it.
+          AND (qualifier = ')' OR qualifier IN (SELECT name FROM names) OR EXISTS (SELECT FROM mentions m WHERE lead_in IN (':', 'as')
+            OR qualifier IS NULL AND place > star.place AND NOT EXISTS (SELECT FROM words WHERE depth < star.depth AND place BETWEEN star.place AND m.place)))
+          AND NOT (place = CASE before WHEN '.' THEN 4 ELSE 2 END AND after = 'from' AND p.prorettype = relation.type AND NOT EXISTS (
             SELECT FROM words WHERE word IN ('union', 'intersect', 'except') OR before = 'by' AND word ~ '^[0-9]'))));
 END $$;
 
@@ -184,6 +242,8 @@ BEGIN
         OR EXISTS (SELECT FROM routines r WHERE @mirror@.has_whole_row(prosqlbody::text, t.oid))
         OR EXISTS (SELECT FROM routines r WHERE @mirror@.quotes_whole_row(r.oid, t.oid))
         OR EXISTS (SELECT FROM relations v WHERE relkind = 'v' AND @mirror@.uses_whole_row(v.oid, t.oid)))
+      UNION ALL SELECT @mirror@.row_exposure(prosqlbody::text) FROM routines
+      UNION ALL SELECT @mirror@.row_exposure(ev_action::text) FROM relations v JOIN pg_rewrite ON ev_class = v.oid AND rulename = '_RETURN' WHERE relkind = 'v'
       UNION ALL SELECT format('its text names %s, which is excluded', name) FROM pg_proc p JOIN pg_language l ON l.oid = prolang,
         @mirror@.excluded_names(p, ARRAY(TABLE tables)) name WHERE p.oid = ANY (ARRAY(SELECT oid FROM routines)) AND lanname = 'sql'
       UNION ALL SELECT format('it may use %s, which is written in %s and may show what is excluded', proname, lanname)

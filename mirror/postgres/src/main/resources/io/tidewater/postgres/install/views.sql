@@ -25,10 +25,20 @@ CREATE OR REPLACE FUNCTION @mirror@.uses_whole_row (target oid, relation oid) RE
 BEGIN RETURN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND rulename = '_RETURN' AND @mirror@.has_whole_row(ev_action::text, relation));
 END $$;
 
--- PostgreSQL records no use of the columns in a join's whole row. That is of type record, and only a join with an alias has one.
-CREATE OR REPLACE FUNCTION @mirror@.may_use_whole_join (target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND rulename = '_RETURN'
-  AND strpos(ev_action::text, format(':varattno 0 :vartype %s ', 'record'::regtype::oid)) > 0 AND strpos(ev_action::text, '} :rtindex ') > 0);
+-- Why a parsed query may use an excluded column in the whole row of a join or of a call, or null. PostgreSQL records neither use.
+-- A join's row is of type record, and only a join with an alias has one. A call's row is used whole unless it is in FROM or gives one field.
+CREATE OR REPLACE FUNCTION @mirror@.row_exposure (tree text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE has_record boolean := strpos(tree, format(':varattno 0 :vartype %s ', 'record'::regtype::oid)) > 0;
+BEGIN
+  IF tree IS NULL OR NOT @mirror@.excludes_anything() THEN RETURN NULL; END IF;
+  RETURN (
+    SELECT min(format('it reads the column %s.%s, which is not mirrored', @mirror@.qualified_name(relation), (hidden).name)) FROM (
+      SELECT hit[1]::oid FROM regexp_matches(tree, ':relid ([0-9]+) ', 'g') hit WHERE has_record AND strpos(tree, '} :rtindex ') > 0
+      UNION SELECT made
+      FROM regexp_matches(tree, '(:funcexpr|FIELDSELECT :arg|) ?[{](?:FUNCEXPR :funcid [0-9]+ :func|OPEXPR :opno [0-9]+ :opfuncid [0-9]+ :op)resulttype ([0-9]+) ', 'g') hit,
+        unnest(ARRAY(SELECT typrelid FROM pg_type WHERE oid = hit[2]::oid AND typrelid <> 0)) made
+      WHERE hit[1] = '' OR @mirror@.has_whole_row(tree, made) OR has_record AND tree ~ ':funcordinality true|[}] ([{]RANGETBLFUNCTION|:rtindex) '
+    ) whole(relation), @mirror@.hidden_columns(relation) WHERE NOT allowed);
 END $$;
 
 -- Anyone can define a view of a table that they may not read. It is reading the view that fails.
@@ -85,7 +95,10 @@ BEGIN RETURN QUERY
     FROM tables, @mirror@.hidden_columns(relation) WHERE NOT allowed),
   above(view, reason) AS (
     SELECT view, format('it reads %s, which is not mirrored', name) FROM uses JOIN parts USING (object)
-    WHERE number IS NULL OR number = part OR @mirror@.uses_whole_row(view, object) OR @mirror@.may_use_whole_join(view)
+    WHERE number IS NULL OR number = part OR @mirror@.uses_whole_row(view, object)
+    UNION SELECT relation, exposure FROM below,
+      @mirror@.row_exposure((SELECT ev_action::text FROM pg_rewrite WHERE ev_class = relation AND rulename = '_RETURN' LIMIT 1)) exposure
+    WHERE exposure IS NOT NULL AND @mirror@.excludes_anything() AND EXISTS (SELECT FROM @mirror@.view_uses(relation))
     UNION SELECT relation, format('it uses %s, which may show what is excluded', routine) FROM below, @mirror@.blind_reader(relation) routine
     WHERE routine IS NOT NULL AND @mirror@.excludes_anything()
     UNION SELECT uses.view, reason FROM above JOIN uses ON object = above.view)
