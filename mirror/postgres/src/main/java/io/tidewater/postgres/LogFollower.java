@@ -16,6 +16,7 @@ import io.tidewater.postgres.audit.SourceAuditor;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.copy.CopyProgress;
 import io.tidewater.postgres.decode.ChangeDecoder;
 import io.tidewater.postgres.decode.LookAhead;
 import io.tidewater.postgres.decode.SourceValues;
@@ -237,6 +238,9 @@ final class LogFollower implements AutoCloseable {
             Supplier<Snapshot> mirror =
                     Suppliers.memoize(() -> readers.get().withPartialCopiesAt(new Position(last.position())));
 
+            last.copies().stream()
+                    .filter(CopyProgress::losesAll)
+                    .forEach(copy -> catalog.noteLostChanges(copy.tableId()));
             for (MirroredTable table : unindexed) {
 
                 if (!waits.finishOrHold(table, mirrorWriter.loadIndex(mirror.get(), table), RowIndex.WHY_NEEDED)) {

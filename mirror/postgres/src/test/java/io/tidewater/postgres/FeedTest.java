@@ -79,6 +79,30 @@ class FeedTest extends OnEachVersion {
     }
 
     @Test
+    void aLostSlotStopsTheReadersOfATableThatComesBackAfterTheNewCopy() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (LIKE t INCLUDING ALL)");
+        rig.start();
+        long before = rig.settled().position().value();
+        long history = rig.history();
+        rig.stopCapture();
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            SlotState.drop(link);
+        }
+        rig.sql("INSERT INTO u VALUES (2)", "DROP TABLE u");
+        rig.startCapture();
+        Eventually.until("every table has been copied again", () -> rig.history() != history);
+        long after = rig.assertMirrored().position().value();
+
+        rig.sql("CREATE TABLE u (id int PRIMARY KEY)");
+
+        Snapshot mirror = rig.assertMirrored();
+        TableSchema table = MirrorRig.table(mirror, "u");
+        assertThatThrownBy(() -> FeedReplay.countAfter(mirror, table, before))
+                .hasMessageContaining("no longer has all entries");
+        assertThat(FeedReplay.countAfter(mirror, table, after)).isPositive();
+    }
+
+    @Test
     void aLostSlotStopsEarlierReadersAndGivesNoFeedToANamesake() throws IOException {
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO t VALUES (1); INSERT INTO u VALUES (4711)");

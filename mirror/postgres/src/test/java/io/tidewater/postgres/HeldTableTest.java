@@ -1,9 +1,11 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
@@ -145,6 +147,34 @@ class HeldTableTest {
         Snapshot mirror = rig.assertMirrored();
         assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "hits"), held))
                 .containsExactly("delete", "delete", "delete", "insert", "truncate", "insert", "truncate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewCopyThatDropsHeldChangesStopsTheFeedsEarlierReaders(boolean restarts) {
+        hold("hits", "DELETE FROM hits WHERE n = 1");
+        long held = rig.published().position().value();
+        rig.sql("INSERT INTO hits VALUES (7)", "DELETE FROM hits WHERE n = 7");
+        rig.sql(restarts ? "SELECT" : "ALTER TABLE hits ADD note text");
+        awaitPosition();
+
+        if (restarts) {
+            rig.stopCaptureButKeepItsDisk();
+        }
+        reads.complete(null);
+        if (restarts) {
+            rig.startCapture();
+        }
+
+        Snapshot mirror = rig.assertMirrored();
+        TableSchema hits = MirrorRig.table(mirror, "hits");
+        assertThatThrownBy(() -> FeedReplay.countAfter(mirror, hits, held))
+                .hasMessageContaining("no longer has all entries");
+        assertThat(FeedReplay.countAfter(
+                        mirror, hits, mirror.summary(hits.id()).feedAfter().value()))
+                .isPositive();
+        assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "other"), held))
+                .isZero();
     }
 
     /** Its rows have gone to the store ahead of its commit, and so would pass those that are held. */

@@ -26,4 +26,9 @@ public record CopyProgress(
     public static CopyProgress lost(int tableId) {
         return new CopyProgress(tableId, false, 0, 0, 0, 0, 0, OptionalLong.empty(), false);
     }
+
+    /** Whether a resume finds nothing of the work, as with the changes that wait for a held table. */
+    public boolean losesAll() {
+        return equals(lost(tableId));
+    }
 }

@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -164,7 +163,7 @@ final class HeldTable extends TableCopy {
 
     @Override
     CopyProgress progress() {
-        return progress(false, 0, OptionalLong.empty(), false);
+        return CopyProgress.lost(id);
     }
 
     @Override

@@ -25,6 +25,7 @@ import io.tidewater.table.schema.SourceZones;
 import io.tidewater.table.schema.TablePartition;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -140,6 +141,9 @@ public final class MirrorCatalog {
 
     /** The ids under which open transactions have passed on rows of the tables that they create. */
     private final Map<SourceTable, Integer> reservedIds = new HashMap<>();
+
+    /** The ids of the tables whose waiting changes did not outlast a resume. */
+    private final Set<Integer> formerlyHeld = new HashSet<>();
 
     private Attributes database;
     private boolean describedDatabase;
@@ -371,6 +375,11 @@ public final class MirrorCatalog {
         revision++;
         mirrorWriter.setCopying(table, true);
         return true;
+    }
+
+    /** The table was held before this resume, so its next copy leaves a gap in its feed. */
+    public void noteLostChanges(int tableId) {
+        formerlyHeld.add(tableId);
     }
 
     public void markCopied(MirroredTable table) {
@@ -652,7 +661,11 @@ public final class MirrorCatalog {
                 Optional.ofNullable(earlier).or(() -> successions.claim(source, firstId));
         MirroredTable fresh = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
                 .succeeding(firstId);
-        MirroredTable table = predecessor.map(it -> it.keepingLabels(fresh)).orElse(fresh);
+        MirroredTable labelled = predecessor.map(it -> it.keepingLabels(fresh)).orElse(fresh);
+        boolean losesChanges = earlier != null
+                && (isHeld(earlier.table())
+                        || formerlyHeld.contains(earlier.table().id()));
+        MirroredTable table = losesChanges ? labelled.followingLostChanges() : labelled;
         absentees.forget(source.oid());
         put(table);
         states.add(table.id(), empty ? Phase.LIVE : Phase.COPYING);

@@ -9,6 +9,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.GeneratedDoubts;
+import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import java.util.Arrays;
@@ -127,7 +128,15 @@ public record MirroredTable(
 
     /** This new table in the place of any earlier incarnation, whose grants and indexes it keeps. */
     MirroredTable succeeding(Optional<Integer> firstId) {
-        Attributes attributes = schema.attributes().with(Grants.FIRST_ID, firstId.map(String::valueOf));
+        return withAttributes(schema.attributes().with(Grants.FIRST_ID, firstId.map(String::valueOf)));
+    }
+
+    /** See {@link LostLog#OF_TABLE}. */
+    MirroredTable followingLostChanges() {
+        return withAttributes(schema.attributes().with(LostLog.OF_TABLE, Optional.of("true")));
+    }
+
+    private MirroredTable withAttributes(Attributes attributes) {
         return new MirroredTable(
                 source,
                 schema(id(), schema.version(), source, schema.sourceColumns(), attributes),
@@ -184,7 +193,8 @@ public record MirroredTable(
                                 Maps.toMap(
                                         Sets.filter(unverified, now.leaves()::contains),
                                         leaf -> PartitionFilter.gapOf(draft, leaf)))
-                        .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
+                        .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID))
+                        .with(LostLog.OF_TABLE, schema.attributes().get(LostLog.OF_TABLE)),
                 nowLacking.stream()
                         .flatMap(Set::stream)
                         .sorted()

@@ -6,6 +6,9 @@ import java.util.Map;
 public final class LostLog {
     public static final String TOPIC = "lost_log";
 
+    /** An attribute of a single table's new copy: changes that waited for the earlier copy were lost with it. */
+    public static final String OF_TABLE = "follows_lost_changes";
+
     private LostLog() {}
 
     /** @param history differs for each such copy */

@@ -254,12 +254,11 @@ final class Fold {
                 count(item.objects(), 1);
             }
         }
-        var handovers = new Handovers(span, earlier, tables, vacated);
+        var handovers = new Handovers(span, earlier, tables, vacated, newCopies);
         handovers.follow(dropped -> {
             count(dropped.objects(), -1);
             dropped.feed().pages().forEach(this::release);
         });
-        newCopies.forEach(handovers::loseLogBefore);
         tables = handovers.tables();
         vacated = handovers.vacated();
     }

@@ -8,8 +8,10 @@ import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,14 +20,24 @@ import org.pcollections.TreePMap;
 /** Follows the tables of one span as they take names, give them up, and pass their feeds to new copies. */
 final class Handovers {
     private final Span span;
+    private final List<Position> copiesOfAll;
     private final Map<Integer, TableState> before;
     private final Map<Integer, SchemaChange.Succession> byPredecessor = new HashMap<>();
     private final Map<Integer, TableSchema> named = new HashMap<>();
     private TreePMap<Integer, TableState> tables;
     private VacatedNames vacated;
 
-    /** @param tables with the span's definitions and steps, and still with those that it drops */
-    Handovers(Span span, Map<Integer, TableState> before, TreePMap<Integer, TableState> tables, VacatedNames vacated) {
+    /**
+     * @param tables with the span's definitions and steps, and still with those that it drops
+     * @param copiesOfAll the span's commits that follow a loss of the log
+     */
+    Handovers(
+            Span span,
+            Map<Integer, TableState> before,
+            TreePMap<Integer, TableState> tables,
+            VacatedNames vacated,
+            List<Position> copiesOfAll) {
+        this.copiesOfAll = copiesOfAll;
         this.span = span;
         this.before = before;
         this.tables = tables;
@@ -54,20 +66,38 @@ final class Handovers {
                 discard.accept(drop(table(id), position));
             }
         }
+        copiesOfAll.forEach(this::loseLogBefore);
+        if (!copiesOfAll.isEmpty()) {
+            vacated = vacated.map(vacancy -> afterLosses(vacancy, copiesOfAll.getLast()));
+        }
     }
 
     /** A table that was copied there after a loss of the log may lack entries just before. */
-    void loseLogBefore(Position copy) {
+    private void loseLogBefore(Position copy) {
         for (TableSteps steps : span.tables()) {
-            TableState table = tables.get(lastCopy(steps.tableId()));
-            if (table == null) {
-                continue;
-            }
-            truncationAt(steps.tableId(), copy).ifPresent(commit -> {
+            loseEntriesBefore(steps.tableId(), copy, lastCopy(steps.tableId()));
+        }
+    }
+
+    /** @param holderId the table that has the copied one's feed by now */
+    private void loseEntriesBefore(int copiedId, Position copy, int holderId) {
+        TableState holder = tables.get(holderId);
+        if (holder != null) {
+            restartAt(copiedId, copy).ifPresent(commit -> {
                 var missing = new Commit(new Position(copy.value() - 1), commit.timeMicros() - 1);
-                tables = tables.plus(table.id(), table.with(table.feed().missing(missing)));
+                tables = tables.plus(holderId, holder.with(holder.feed().missing(missing)));
             });
         }
+    }
+
+    /** While the log was lost, a table may have had entries under a name that is vacant afterwards. */
+    private VacatedNames.Vacancy afterLosses(VacatedNames.Vacancy vacancy, Position through) {
+        Commit lastEntry = copiesOfAll.stream()
+                .filter(copy -> vacancy.since().position().isAtOrBefore(copy) && copy.isAtOrBefore(through))
+                .map(copy -> new Commit(
+                        new Position(copy.value() - 1), span.end().head().commitTimeMicros()))
+                .reduce(vacancy.lastEntry(), Commit::orLater);
+        return new VacatedNames.Vacancy(vacancy.tableId(), lastEntry, vacancy.since());
     }
 
     private void define(TableSchema schema, Position position) {
@@ -77,6 +107,9 @@ final class Handovers {
                 leave(schema.id(), position);
             }
             take(schema, position);
+        }
+        if (!existed && schema.attributes().get(LostLog.OF_TABLE).isPresent()) {
+            loseEntriesBefore(schema.id(), position, schema.id());
         }
         named.put(schema.id(), schema);
     }
@@ -107,16 +140,21 @@ final class Handovers {
         int id = schema.id();
         vacated.find(schema)
                 .filter(last -> lastCopy(last.tableId()) != lastCopy(id))
+                .map(last -> afterLosses(last, new Position(position.value() - 1)))
                 .ifPresent(last -> {
-                    Commit missing = isTruncated(id, position) ? last.lastEntry() : last.since();
+                    Commit missing = restartAt(id, position).isPresent()
+                            ? last.lastEntry()
+                            : last.since().orLater(last.lastEntry());
                     tables = tables.plus(id, table(id).with(table(id).feed().missing(missing)));
                 });
         vacated = vacated.minus(schema);
     }
 
-    private boolean isTruncated(int id, Position position) {
+    /** The commit there, if it truncates the table or a later copy of it. */
+    private Optional<Commit> restartAt(int id, Position position) {
         SchemaChange.Succession next = byPredecessor.get(id);
-        return truncationAt(id, position).isPresent() || (next != null && isTruncated(next.tableId(), position));
+        return truncationAt(id, position)
+                .or(() -> next == null ? Optional.empty() : restartAt(next.tableId(), position));
     }
 
     private Optional<Commit> truncationAt(int id, Position position) {

@@ -1,6 +1,7 @@
 package io.tidewater.table.state;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
@@ -8,6 +9,7 @@ import io.tidewater.table.schema.TableSchema;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.pcollections.TreePMap;
 
 /** The names that tables have given up. A feed is read by name, so the next table to take one inherits its readers. */
@@ -37,6 +39,10 @@ public record VacatedNames(TreePMap<String, Vacancy> byName) {
 
     Optional<Vacancy> find(TableSchema name) {
         return Optional.ofNullable(byName.get(key(name)));
+    }
+
+    VacatedNames map(UnaryOperator<Vacancy> change) {
+        return new VacatedNames(TreePMap.from(ImmutableMap.copyOf(Maps.transformValues(byName, change::apply))));
     }
 
     VacatedNames minus(TableSchema name) {
