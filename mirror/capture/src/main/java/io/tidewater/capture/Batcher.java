@@ -102,6 +102,11 @@ final class Batcher implements ChangeSink {
     }
 
     @Override
+    public void noteReplicatedCommit() {
+        clock.noteReplicatedCommit();
+    }
+
+    @Override
     public void commit(long transaction, Position newPosition, long commitTimeMicros, Supplier<SourceCursor> cursor) {
         if (newPosition.isAtOrBefore(position)) {
             throw new IllegalStateException(

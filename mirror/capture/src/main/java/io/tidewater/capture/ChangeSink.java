@@ -34,6 +34,9 @@ public interface ChangeSink {
 
     void describeDatabase(long transaction, AttributeChange change);
 
+    /** The next commit has the time at which another database made it, so an early one shows no step of the source's clock. */
+    void noteReplicatedCommit();
+
     /** Positions must rise. A commit without changes only moves the position. The cursor is asked for during the call. */
     void commit(long transaction, Position position, long commitTimeMicros, Supplier<SourceCursor> cursor);
 

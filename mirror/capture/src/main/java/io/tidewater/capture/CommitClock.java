@@ -21,6 +21,7 @@ final class CommitClock {
 
     private final Deque<ClockFall> falls = new ArrayDeque<>();
     private long latestMicros;
+    private boolean nextIsReplicated;
 
     CommitClock(Watermark published) {
         latestMicros = Math.max(published.commitTimeMicros(), published.freshAsOfMicros());
@@ -31,13 +32,20 @@ final class CommitClock {
         latestMicros = Math.max(latestMicros, micros);
     }
 
+    void noteReplicatedCommit() {
+        nextIsReplicated = true;
+    }
+
     /**
      * The time under which a commit is published.
      *
      * @param describe takes what the commit must record, if it follows a step back
      */
     long date(Position position, long micros, Consumer<AttributeChange> describe) {
-        if (latestMicros - micros <= TOLERANCE_MICROS) {
+        if (nextIsReplicated) {
+            nextIsReplicated = false;
+            pass(Math.max(micros, latestMicros + 1));
+        } else if (latestMicros - micros <= TOLERANCE_MICROS) {
             pass(micros);
         } else {
             Attributes before = ClockFall.attributesOf(falls);

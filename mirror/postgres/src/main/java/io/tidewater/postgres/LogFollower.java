@@ -399,6 +399,9 @@ final class LogFollower implements AutoCloseable {
                 complete,
                 0,
                 Optional.empty());
+        if (changes.isReplicated()) {
+            mirrorWriter.noteReplicatedCommit();
+        }
         mirrorWriter.commit(position, timeMicros, () -> bookmark.toCursor(start.identity()));
         commits.increment();
         waits.committed();

@@ -54,6 +54,14 @@ final class FeedReplay {
                 .toList();
     }
 
+    /** The distinct times of its commits, in the order of their positions. */
+    static List<Long> times(Snapshot mirror, TableSchema table) {
+        return changes(mirror, table, List.of(ChangeColumns.COMMIT_TIME.id()), Filter.TRUE).stream()
+                .map(change -> number(change.getLast()))
+                .distinct()
+                .toList();
+    }
+
     /** All that its entries show in the table's own columns. */
     static List<Value> values(Snapshot mirror, TableSchema table) {
         List<Integer> columns = table.columns().stream().map(Column::id).toList();

@@ -8,6 +8,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
@@ -76,6 +77,34 @@ class FeedTest extends OnEachVersion {
         rig.startCapture();
         Eventually.until("every table has been copied again", () -> rig.history() != history);
         assertRestartedAfter(before, 1);
+    }
+
+    /** As a subscription that lags writes it. The larger one is streamed. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void aReplicatedCommitIsDatedAfterThoseBeforeIt(int rows) {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (0)");
+        rig.start();
+        rig.settled();
+
+        rig.sql("""
+                BEGIN;
+                SELECT pg_replication_origin_create(current_database());
+                COMMIT;
+                BEGIN;
+                SELECT pg_replication_origin_session_setup(current_database());
+                SELECT pg_replication_origin_xact_setup('0/1', now() - interval '1 hour');
+                INSERT INTO t SELECT generate_series(1, %d);
+                COMMIT;
+                SELECT pg_replication_origin_session_reset();
+                SELECT pg_replication_origin_drop(current_database())""".formatted(rows));
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.times(mirror, MirrorRig.table(mirror, "t")))
+                .hasSizeGreaterThan(1)
+                .isSorted();
+        assertThat(ClockFall.all(mirror.database()))
+                .noneMatch(fall -> fall.untilMicros() - fall.fromMicros() > 1_800_000_000L);
     }
 
     @Test

@@ -65,6 +65,7 @@ public final class ChangeDecoder {
     private int transaction;
     private long startOfCommit;
     private boolean alreadyPublished;
+    private boolean replicated;
     private boolean listed;
 
     /** Whether the change in hand goes to the copier instead of the mirror. */
@@ -179,6 +180,7 @@ public final class ChangeDecoder {
         transaction = id;
         startOfCommit = commitStart;
         alreadyPublished = published;
+        replicated = false;
         sourceValues.begin(commitStart);
     }
 
@@ -188,9 +190,19 @@ public final class ChangeDecoder {
             case 'T' -> truncate(message.readTruncated());
             case 'R' -> relation(RelationLayout.read(message));
             case 'M' -> LoggedNotice.read(message, noticePrefix).ifPresent(this::notice);
-            case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
+            case 'O' -> noteOrigin();
+            case 'Y' -> {} // A type's name.
             default -> throw unknown(type);
         }
+    }
+
+    void noteOrigin() {
+        replicated = true;
+    }
+
+    /** Whether the transaction has a replication origin, whose time PostgreSQL sends in place of its own. */
+    public boolean isReplicated() {
+        return replicated;
     }
 
     RowEvents.Scratch newScratch() {

@@ -35,6 +35,7 @@ final class StreamedTransaction implements AutoCloseable {
     private long messages;
     private long events;
     private long noticeBytes;
+    private boolean hasOrigin;
 
     private Optional<String> givenUp = Optional.empty();
 
@@ -47,9 +48,14 @@ final class StreamedTransaction implements AutoCloseable {
         this.noticePrefix = noticePrefix;
     }
 
+    boolean hasOrigin() {
+        return hasOrigin;
+    }
+
     void take(byte[] bytes, int offset) {
         messages++;
         char type = message.of(bytes, offset).readByte();
+        hasOrigin |= type == 'O';
         if (givenUp.isPresent() || type == 'Y' || type == 'O') {
             return;
         }

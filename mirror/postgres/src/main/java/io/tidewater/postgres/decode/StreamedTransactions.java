@@ -126,6 +126,9 @@ public final class StreamedTransactions implements AutoCloseable {
         });
         committing = transaction;
         changes.begin(id, startOfCommit, published);
+        if (transaction.hasOrigin()) {
+            changes.noteOrigin();
+        }
         if (published) {
             transaction.early.abort();
         } else {

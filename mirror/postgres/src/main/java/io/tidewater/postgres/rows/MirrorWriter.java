@@ -193,6 +193,11 @@ public final class MirrorWriter {
         commits++;
     }
 
+    /** See {@link ChangeSink#noteReplicatedCommit}. */
+    public void noteReplicatedCommit() {
+        sink.noteReplicatedCommit();
+    }
+
     /** See {@link ChangeSink#drain}. */
     public void drain() {
         sink.drain();
