@@ -18,4 +18,5 @@ The first run of 0.5.0 missed its gate for commits. Its processors waited three 
 The first three rows are from `tidewater bench --rate 10000 --source-nodes 3 --start-rows 3M --warm-up 30s --duration 30s`.
 The next two are from `scripts/bench-postgres-giant 5000000 --set capture.heap=1GB --set apply.heap=1GB`. The last two are pgbench's mean over 4 s, with one client and no maintained queries.
 
-Not measured: 25,000 commits a second, queries under row security, a large transaction that must be read again, DDL in the source, and the fixes after `e9c0b189`.
+Not measured: 25,000 commits a second, queries under row security, DDL in the source, and the fixes after `e9c0b189`.
+A transaction of 5M rows that had to be read again held other commits back for 34 s, in one run on five busy cores. That breaks the promise of 30 s.
