@@ -25,6 +25,6 @@ Before 15.13, 16.9 and 17.5, the sender does not clear its caches after such a b
 **Tests.** Each case of `StreamedRollbacksTest` fails on 0.5.0, and `SeededTransactionsTest` finds both faults there.
 
 **Cost.** A large transaction is read twice if it rolls back anything that was streamed, or writes nothing more after capture has restarted or described a table. Later commits wait for the second reading.
-Beside an insert of 5M rows with heaps of 1 GB, other commits were at most 9 s stale with a `CREATE TABLE` meanwhile, and 34 s with a rollback to a savepoint, which is past the promised 30 s. Those are single runs on five cores of a busy machine.
+Beside an insert of 5M rows with heaps of 1 GB, other commits were at most 9 s stale with a `CREATE TABLE` meanwhile, and 34 s with a rollback to a savepoint, which is past the promised 30 s. Those are single runs on five cores of a busy machine. [Rollbacks of rows are followed again](rollback-held-all-tables-up.md).
 
 **What remains.** The `xmax` is gone if someone drops the table between that transaction's commit and capture's look. The positions before the drop could then lack its rows, if the rollback also went unreported.

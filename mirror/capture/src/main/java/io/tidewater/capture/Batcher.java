@@ -152,7 +152,23 @@ final class Batcher implements ChangeSink {
 
     @Override
     public void abort(long transaction) {
-        close(transaction).discard(publisher::voidObjects);
+        close(transaction).rollBack(0, publisher::voidObjects);
+    }
+
+    @Override
+    public long savepoint(long transaction) {
+        OpenTransaction changes = changesOf(transaction);
+        if (changes.weight() > 0) {
+            spill(changes);
+        }
+        return changes.nextSequence();
+    }
+
+    @Override
+    public void rollBack(long transaction, long savepoint) {
+        OpenTransaction changes = changesOf(transaction);
+        openWeight -= changes.weight();
+        changes.rollBack(savepoint, publisher::voidObjects);
     }
 
     @Override

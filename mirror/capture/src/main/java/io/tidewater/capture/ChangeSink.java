@@ -45,6 +45,12 @@ public interface ChangeSink {
 
     void abort(long transaction);
 
+    /** Names the present point among the transaction's rows and truncations. Each such point costs an object in the store. */
+    long savepoint(long transaction);
+
+    /** Undoes the rows and truncations since a {@link #savepoint}. */
+    void rollBack(long transaction, long savepoint);
+
     /** Ends one transaction by making its changes part of another. So far they must have changed the rows of different tables. */
     void merge(long from, long into);
 }

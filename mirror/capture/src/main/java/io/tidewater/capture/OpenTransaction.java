@@ -27,6 +27,9 @@ final class OpenTransaction {
 
     private static final int RECYCLED_BYTES = 32 << 10;
 
+    /** @param end the sequence that follows its changes */
+    private record Chunk(long end, CompletableFuture<List<TableSteps>> stored) {}
+
     private sealed interface Event {}
 
     /** Consecutive records of one table. */
@@ -46,7 +49,7 @@ final class OpenTransaction {
 
     private final List<Event> events = new ArrayList<>();
     private final List<Function<Position, SchemaChange>> schemaChanges = new ArrayList<>();
-    private final List<CompletableFuture<List<TableSteps>>> chunks = new ArrayList<>();
+    private final List<Chunk> chunks = new ArrayList<>();
     private ByteOutput records;
     private long nextSequence;
     private long weight;
@@ -123,15 +126,29 @@ final class OpenTransaction {
     void spill(Uploader uploader) {
         ChangeBuffer chunk = uploader.newBuffer();
         copyTo(chunk, null);
-        chunks.add(uploader.upload(chunk));
+        chunks.add(new Chunk(nextSequence, uploader.upload(chunk)));
+        clearMemory();
+    }
+
+    private void clearMemory() {
         events.clear();
         records = new ByteOutput();
         weight = 0;
     }
 
-    /** Ends it without a commit. If an upload fails, this epoch ends, and cleanup takes all that it left unpublished. */
-    void discard(Consumer<List<String>> voidObjects) {
-        var _ = storedSteps()
+    long nextSequence() {
+        return nextSequence;
+    }
+
+    /** Undoes the changes from a sequence on, which is zero or the end of a chunk. */
+    void rollBack(long sequence, Consumer<List<String>> voidObjects) {
+        List<Chunk> undone =
+                chunks.stream().filter(chunk -> chunk.end() > sequence).toList();
+        chunks.subList(chunks.size() - undone.size(), chunks.size()).clear();
+        nextSequence = sequence;
+        clearMemory();
+        // If an upload fails, this epoch ends, and cleanup takes all that it left unpublished.
+        var _ = stepsOf(undone)
                 .thenAccept(tables -> voidObjects.accept(tables.stream()
                         .flatMap(table -> table.segments().stream())
                         .map(segment -> segment.file().object())
@@ -159,13 +176,13 @@ final class OpenTransaction {
     }
 
     /** The steps of the chunks in order, once they are stored. */
-    private CompletableFuture<List<TableSteps>> storedSteps() {
-        return Uploader.allOf(List.copyOf(chunks))
+    private static CompletableFuture<List<TableSteps>> stepsOf(List<Chunk> chunks) {
+        return Uploader.allOf(chunks.stream().map(Chunk::stored).toList())
                 .thenApply(stored -> stored.stream().flatMap(List::stream).toList());
     }
 
     CompletableFuture<List<TableSteps>> committedChunks(Commit commit) {
-        return storedSteps()
+        return stepsOf(chunks)
                 .thenApply(tables -> tables.stream()
                         .map(table -> new TableSteps(
                                 table.tableId(),

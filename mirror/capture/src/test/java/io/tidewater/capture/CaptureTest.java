@@ -38,8 +38,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -335,6 +337,29 @@ class CaptureTest {
         assertThat(published().changes).isEmpty();
         assertThat(published().entries.stream().flatMap(entry -> entry.voidedObjects().stream()))
                 .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(dataObjects());
+    }
+
+    /** A chunk holds about a hundred rows. */
+    @ParameterizedTest
+    @CsvSource({"0, 5", "0, 500", "3, 5", "250, 500"})
+    void aRollbackKeepsWhatCameBeforeItsSavepointAndLeavesNoObjectOver(int kept, int undone) {
+        createTable(source);
+        insert(source, 2, 0, kept);
+        var savepoint = new AtomicLong();
+        source.append(2, sink -> savepoint.set(sink.savepoint(2)));
+        source.truncate(2, TABLE);
+        source.append(2, sink -> sink.savepoint(2));
+        insert(source, 2, 1000, 1000 + undone);
+        source.append(2, sink -> sink.rollBack(2, savepoint.get()));
+        source.forgetLast(2, 1 + undone);
+        insert(source, 2, 2000, 2003);
+        source.commit(2);
+        run(capture, Duration.ofSeconds(3));
+
+        assertThat(published().changes).isEqualTo(source.committed);
+        assertThat(published().entries.stream()
+                        .flatMap(entry -> Stream.concat(entry.objects().stream(), entry.voidedObjects().stream())))
                 .containsExactlyInAnyOrderElementsOf(dataObjects());
     }
 

@@ -69,6 +69,12 @@ final class ScriptedSource implements ChangeSource {
         append(transaction, sink -> sink.truncate(transaction, table));
     }
 
+    /** Takes changes out of what the mirror should end up with. */
+    void forgetLast(long transaction, int count) {
+        List<Change> changes = open.get(transaction);
+        changes.subList(changes.size() - count, changes.size()).clear();
+    }
+
     void commit(long transaction) {
         long position = position() + 1;
         positions.put(transaction, position);

@@ -176,8 +176,8 @@ final class LogFollower implements AutoCloseable {
                 lookAhead,
                 housekeeper::tick,
                 context.get(Settings.SOURCE_MAX_TABLE_WAIT));
-        var doubts =
-                new StreamDoubts(receipts::link, continued.map(Bookmark::commit).orElse(start.from()));
+        var doubts = new StreamDoubts(
+                receipts, catalog, continued.map(Bookmark::commit).orElse(start.from()));
         this.changes = new ChangeDecoder(
                 catalog,
                 ddl,
@@ -319,7 +319,7 @@ final class LogFollower implements AutoCloseable {
         transaction = id;
         try {
             // Unless it streams it, PostgreSQL skips an empty transaction. So a resume could not find that one again.
-            boolean counts = streamed.commit(id, commit.start(), replaying) || replaying;
+            boolean counts = streamed.commit(id, commit.start(), commit.end(), replaying) || replaying;
             finishing = () -> {
                 boolean done = streamed.replay(BYTES_PER_READ);
                 if (done && counts) {

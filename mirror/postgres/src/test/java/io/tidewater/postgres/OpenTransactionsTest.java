@@ -63,6 +63,7 @@ class OpenTransactionsTest extends OnEachVersion {
     @Test
     void ddlTruncationsAndReleasedSavepointsNeedNoSecondReading() throws SQLException {
         long epoch = rig.epoch();
+        rig.sql("CREATE TABLE other (id int)");
         rig.settled();
         try (var session = new OpenSession(rig)) {
             session.stream(insert("t", 1, 2000), "TRUNCATE t", insert("t", 1, 3000));
@@ -70,6 +71,8 @@ class OpenTransactionsTest extends OnEachVersion {
             session.stream("RELEASE b; ALTER TABLE t ADD n int DEFAULT 7", "UPDATE t SET n = id WHERE id > 500");
             rig.sql("ALTER TABLE bag ADD n int", insert("bag", 1, 3000));
             session.stream("CREATE TABLE fresh (id int PRIMARY KEY, v text)", insert("fresh", 1, 3000));
+            rig.sql("ALTER TABLE other ALTER id TYPE text"); // Takes the next table id.
+            session.stream(insert("fresh", 3001, 6000));
             session.run("COMMIT");
         }
         rig.assertMirrored();
@@ -79,21 +82,20 @@ class OpenTransactionsTest extends OnEachVersion {
     }
 
     @Test
-    void rollbacksToSavepointsNeedNoResumeAndNoCopy() throws SQLException {
+    void rollbacksToSavepointsNeedNoSecondReading() throws SQLException {
         long epoch = rig.epoch();
         List<Integer> ids = ids(rig.settled());
-        rig.sql("CREATE TABLE other (id int)");
         try (var session = new OpenSession(rig)) {
             session.stream(insert("t", 1, 2000), "TRUNCATE t", insert("t", 1, 3000));
             session.stream("ALTER TABLE t RENAME v TO w; SAVEPOINT a; SAVEPOINT b", "UPDATE t SET w = 'no'");
             session.stream("RELEASE b", insert("t", 3001, 5000));
             session.stream("ROLLBACK TO a; ALTER TABLE t ADD n int DEFAULT 7", "UPDATE t SET n = id WHERE id > 500");
             session.stream("CREATE TABLE fresh (id int PRIMARY KEY, v text)", insert("fresh", 1, 3000));
-            rig.sql("ALTER TABLE other ALTER id TYPE text"); // Takes the next table id.
             session.stream("SAVEPOINT c; DELETE FROM fresh");
             session.run("ROLLBACK TO c; DELETE FROM fresh WHERE id < 9", "COMMIT");
         }
         assertThat(ids(rig.assertMirrored())).containsAll(ids);
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
         assertThat(rig.report().gauge("copied_rows_total")).hasValue(0);
         assertThat(rig.epoch()).isEqualTo(epoch);
     }

@@ -47,7 +47,7 @@ class SeededTransactionsTest extends OnEachVersion {
     private int commitsPerMoment = 1;
     private int commits;
 
-    // Either has a transaction read again, which would hide any fault in how its streamed rows are used.
+    // Either can have a transaction read again, which would hide any fault in how its streamed rows are used.
     private boolean hasRollbacks;
     private boolean hasDdlBeside;
 

@@ -2,8 +2,10 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.testkit.Slow;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,63 @@ class StreamedRollbacksTest extends OnEachVersion {
         assertThat(rig.contents().get(table)).containsExactly("1", "2");
     }
 
+    /** Nor does the sender repeat the table's columns, which it sent among the undone rows. */
+    @Test
+    void aRollbackThatIsNotReportedNeedsNoSecondReading() throws SQLException {
+        rig.sql("CREATE TABLE docs (id int, body text); ALTER TABLE docs ALTER body SET STORAGE EXTERNAL");
+        try (var session = new OpenSession(rig)) {
+            session.run("INSERT INTO plain VALUES (1); SAVEPOINT kept; INSERT INTO plain VALUES (2)");
+            session.stream("SAVEPOINT batch; INSERT INTO docs VALUES (1, repeat('x', 1000000))");
+            session.run("ROLLBACK TO batch; INSERT INTO docs VALUES (2, 'kept'); COMMIT");
+        }
+
+        assertThat(rig.contents())
+                .containsEntry("plain", List.of("1", "2"))
+                .containsEntry("docs", rig.query("TABLE docs"));
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
+    }
+
+    @Test
+    void aTableThatARollbackHasUnlockedCanBeAltered() throws SQLException {
+        int id = MirrorRig.table(rig.settled(), "plain").id();
+        try (var session = new OpenSession(rig)) {
+            session.stream("SAVEPOINT batch; INSERT INTO plain SELECT generate_series(1, 3000)");
+            session.run("ROLLBACK TO batch");
+            rig.sql("ALTER TABLE plain ADD n int", "INSERT INTO plain VALUES (1, 1)");
+            session.run("COMMIT");
+        }
+        rig.sql("INSERT INTO plain VALUES (2, 2)");
+
+        assertThat(rig.contents()).containsEntry("plain", rig.query("TABLE plain"));
+        assertThat(MirrorRig.table(rig.settled(), "plain").id()).isEqualTo(id);
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
+    }
+
+    @Test
+    void aLoadThatSkipsItsDuplicatesNeedsNoSecondReading() {
+        rig.sql("""
+                DO $$ BEGIN FOR i IN 1..20000 LOOP
+                  BEGIN INSERT INTO plain VALUES (i / 2); EXCEPTION WHEN unique_violation THEN END;
+                END LOOP; END $$""");
+
+        assertThat(rig.contents()).containsEntry("plain", rig.query("TABLE plain"));
+        assertThat(rig.report().gauge("streamed_changes_total").orElseThrow()).isPositive();
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
+    }
+
+    @Test
+    void aDescriptionAfterTheLastWriteNeedsNoSecondReading() throws SQLException {
+        try (var session = new OpenSession(rig)) {
+            session.stream("INSERT INTO plain SELECT generate_series(1, 3000)");
+            rig.sql("SELECT %s.announce('split'::regclass)"
+                    .formatted(SourceDatabase.of(rig.config()).name()));
+            session.run("COMMIT");
+        }
+
+        assertThat(rig.contents().get("plain")).hasSize(3000);
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
+    }
+
     @Test
     void aTransactionThatIsWorthACatchUpIsReadAgainByOne() throws Exception {
         rig.stopCapture();
@@ -52,7 +111,7 @@ class StreamedRollbacksTest extends OnEachVersion {
         rig.startCapture();
         rig.settled();
         try (var session = new OpenSession(rig)) {
-            session.stream("SAVEPOINT batch; INSERT INTO plain SELECT generate_series(1, 30000)");
+            session.stream("SAVEPOINT batch; DROP TABLE split; INSERT INTO plain SELECT generate_series(1, 30000)");
             session.run("ROLLBACK TO batch; INSERT INTO plain VALUES (1), (2); COMMIT");
         }
         assertThat(rig.contents().get("plain")).containsExactly("1", "2");

@@ -20,7 +20,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Messages that wait in a local file, which not even a crash leaves behind. All are written before any is read. */
@@ -55,6 +57,35 @@ public final class Spool implements AutoCloseable {
             open.out().writeInt(message.length - offset);
             open.out().write(message, offset, message.length - offset);
             size += Integer.BYTES + message.length - offset;
+        } catch (IOException e) {
+            throw failed(e);
+        }
+    }
+
+    /** Goes back to an earlier {@link #size}. */
+    public void truncate(long earlier) {
+        try {
+            if (open != null) {
+                open.out().flush();
+                open.channel().truncate(earlier);
+                size = earlier;
+            }
+        } catch (IOException e) {
+            throw failed(e);
+        }
+    }
+
+    /** The messages that were added between two of its {@linkplain #size sizes}. More may still be added. */
+    public List<byte[]> between(long from, long to) {
+        try {
+            requireNonNull(open).out().flush();
+            var bytes = ByteBuffer.wrap(read(open.channel(), from, Math.toIntExact(to - from)));
+            List<byte[]> messages = new ArrayList<>();
+            while (bytes.hasRemaining()) {
+                messages.add(new byte[bytes.getInt()]);
+                bytes.get(messages.getLast());
+            }
+            return messages;
         } catch (IOException e) {
             throw failed(e);
         }

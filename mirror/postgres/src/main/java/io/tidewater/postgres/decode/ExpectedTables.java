@@ -110,6 +110,16 @@ final class ExpectedTables {
         return true;
     }
 
+    /** Forgets all but the first steps. */
+    void rollBack(int keptSteps) {
+        List<Step> kept = List.copyOf(steps.subList(0, keptSteps));
+        steps.clear();
+        relations.clear();
+        foreseen.clear();
+        targets.clear();
+        kept.forEach(this::add);
+    }
+
     /** Whether rows that went early are in their right place, given the table to which their relation belongs now. */
     boolean holds(Assumed assumed, @Nullable MirroredTable now) {
         return assumed.table().equals(now) && takesEarlyRows(assumed.table());

@@ -2,7 +2,6 @@ package io.tidewater.postgres.decode;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.capture.disk.Spool;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.schema.MirrorCatalog;
@@ -65,7 +64,10 @@ public final class StreamedTransactions implements AutoCloseable {
     /** Returns false if the message is a commit, or not of a streamed transaction. */
     public boolean take(Message message, byte[] bytes, int offset) {
         switch (message.of(bytes, offset).readByte()) {
-            case 'S' -> inBlock = open.computeIfAbsent(message.readInt(), this::begin);
+            case 'S' -> {
+                inBlock = open.computeIfAbsent(message.readInt(), this::begin);
+                doubts.blockBegins(inBlock);
+            }
             case 'E' -> {
                 doubts.blockEnded(requireNonNull(inBlock), Message.placeOfStreamed(bytes));
                 inBlock = null;
@@ -99,14 +101,14 @@ public final class StreamedTransactions implements AutoCloseable {
                 id,
                 new ExpectedTables(catalog, early, scratch),
                 early,
-                new Spool(folder.resolve("transaction-" + Integer.toUnsignedString(id))),
+                folder.resolve("transaction-" + Integer.toUnsignedString(id)),
                 database.messagePrefix());
     }
 
     private void abort(int id, int subtransactionId) {
         StreamedTransaction transaction = open.get(id);
         if (transaction != null && id != subtransactionId) {
-            transaction.giveUp("it rolled back to a savepoint");
+            transaction.hasRolledBack = true; // The next block or the commit finds out how far.
         } else if (transaction != null) {
             transaction.early.abort();
             end(transaction);
@@ -119,9 +121,10 @@ public final class StreamedTransactions implements AutoCloseable {
      * @param published whether the mirror has it already
      * @return false if nothing in it concerns the mirror
      */
-    public boolean commit(int id, long startOfCommit, boolean published) {
+    public boolean commit(int id, long startOfCommit, long endOfCommit, boolean published) {
         StreamedTransaction transaction = requireNonNull(open.get(id));
-        doubts.about(transaction).ifPresent(reason -> {
+        doubts.dropAbortedWork(transaction);
+        doubts.about(transaction, endOfCommit).ifPresent(reason -> {
             throw new ReadAgain(reason, false);
         });
         committing = transaction;

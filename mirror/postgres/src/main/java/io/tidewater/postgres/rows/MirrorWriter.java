@@ -246,6 +246,14 @@ public final class MirrorWriter {
             sink.truncate(transaction, table.schema());
         }
 
+        public long savepoint() {
+            return sink.savepoint(transaction);
+        }
+
+        public void rollBack(long savepoint) {
+            sink.rollBack(transaction, savepoint);
+        }
+
         public void abort() {
             sink.abort(transaction);
         }
