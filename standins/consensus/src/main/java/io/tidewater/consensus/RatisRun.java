@@ -59,6 +59,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final BooleanSupplier acceptsLoss;
     private final RaftGroupId group;
     private final Snapshots snapshots;
+    private final LogHold hold;
+    private final Pace pace = new Pace();
     private final DurableNames names;
     private final MachineAdapter adapter;
     private final Admission admission;
@@ -93,6 +95,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.acceptsLoss = acceptsLoss;
         this.group = RatisSettings.groupId(config.name());
         this.snapshots = new Snapshots(config, machine);
+        this.hold = new LogHold(config, snapshots);
         this.names = new DurableNames(config, this::fail);
         this.adapter = new MachineAdapter(config, machine, snapshots, names, peers, this::fail);
         this.catchUp = new CatchUp(config.group().electionTimeout());
@@ -200,10 +203,12 @@ final class RatisRun implements Admission.Local, AutoCloseable {
 
     /**
      * Takes a snapshot when one is due, and purges up to the one before it, so that a short absence needs no snapshot.
-     * Both wait for a follower that is catching up: it may be reading the files, and will need the entries.
+     * Both wait {@linkplain LogHold a while} for a follower that is catching up, which needs the files and the entries.
      */
     void compactLog() throws IOException {
-        if (division().getInfo().isLeader() && followers.values().stream().anyMatch(this::isCatchingUp)) {
+        if (division().getInfo().isLeader()
+                && followers.values().stream().anyMatch(this::isCatchingUp)
+                && hold.lasts()) {
             return;
         }
         snapshots.takeIfDue();
@@ -218,7 +223,15 @@ final class RatisRun implements Admission.Local, AutoCloseable {
             long from = Math.max(purgedThrough, log.getStartIndex());
             purgedThrough = Math.min(previousLabel, from + Math.ceilDiv(latestLabel - from, PURGE_STEPS));
             var _ = log.purge(purgedThrough);
+        } else {
+            hold.end();
         }
+    }
+
+    void checkPace() {
+        pace.step(
+                adapter.applied().index(),
+                Math.max(leadersCommitIndex(), division().getRaftLog().getNextIndex() - 1));
     }
 
     private boolean isCatchingUp(FollowerInfo follower) {
@@ -403,7 +416,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         if (!hasLeader) {
             return List.of("It has no leader: a majority of its group is down, cut off or electing.");
         }
-        return hasCaughtUp() ? List.of() : List.of("It is catching up with its group's leader.");
+        return hasCaughtUp() ? pace.problem().stream().toList() : List.of("It is catching up with its group's leader.");
     }
 
     @Override

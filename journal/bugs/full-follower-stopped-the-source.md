@@ -1,0 +1,15 @@
+# One follower's full disk filled the leader's
+
+**Found by** an independent tester (a model), on disk faults.
+
+**How it showed.** With one source node's disk full, the leader kept its whole log until its own disk was full, and writes stopped. A follower whose disk hung did the same, and called itself healthy.
+
+**Cause.** Snapshots and purging waited for any follower that answered and lacked the latest snapshot. Nothing bounded that wait.
+
+**Fix.** `LogHold` ends the wait once the log has grown by the snapshot's size plus 16 intervals between snapshots, or by an eighth of the free disk. A follower that is faster than the writers is done by then. `Pace` makes a member that is 15 s behind say so. Store voters share both.
+
+**Rejected.** Counting only a follower that makes progress: one that fails at 80% of each snapshot always does. Keeping a full member from starting: a lone one must run to free its own space.
+
+**Test.** `LaggardTest`.
+
+**Cost.** A leader that is short of disk can cut a transfer short, and the follower then starts again.
