@@ -102,6 +102,7 @@ public final class StoreNode implements Node {
         this.s3Port = stopLater(Http.server("s3", self.host(), self.port(), tls, s3));
         this.heartbeat = resources.register(new Chore("heartbeat", HEARTBEAT, this::beat));
         resources.register(new Chore("load report", HEARTBEAT, this::reportLoad));
+        resources.register(new Chore("disk probe", Disk.PROBE_PERIOD, disk::probe));
         resources.register(new Chore("upkeep", Upkeep.PERIOD, upkeep::step));
     }
 

@@ -205,6 +205,35 @@ class StoreRecoveryTest {
     }
 
     @Test
+    void copiesThatANodeCannotKeepAreMadeElsewhereUntilItCan() throws IOException {
+        try (var store = new TestStore(directory, 4, Map.of("store.repair_after", "3s")).startAll();
+                var client = store.client()) {
+            Path drafts = store.spec(3).dataDir().resolve("drafts");
+            Files.move(drafts, directory.resolve("aside"));
+
+            put(client, 0, 20);
+
+            until(
+                    "the other nodes hold every object",
+                    () -> IntStream.range(0, 3)
+                            .allMatch(node -> store.blobs(node).size() >= 20));
+            until(
+                    "the node says so",
+                    () -> store.running.get(3).report().problems().toString().contains("cannot write"));
+            store.stop(2);
+            TestNodes.wipe(store.spec(2).dataDir().resolve("blobs"));
+            store.start(2);
+            until(
+                    "lost copies are made again, also where it is their home",
+                    () -> store.blobs(2).size() >= 20);
+            Files.createDirectory(drafts);
+            store.awaitCopies(20);
+            assertThat(store.blobs(3)).isNotEmpty();
+            assertHolds(client, 20);
+        }
+    }
+
+    @Test
     void injectedFaultsLeaveOutcomesUnknownButNeverWrong() {
         var faults = Map.of(
                 "store.inject_errors", "0.1",

@@ -91,7 +91,7 @@ final class TestStore implements AutoCloseable {
 
     List<Path> blobs(int node) {
         List<Path> files = new ArrayList<>();
-        for (File shard : spec(node).dataDir().resolve("blobs").toFile().listFiles()) {
+        for (File shard : spec(node).dataDir().resolve("blobs").toFile().listFiles(File::isDirectory)) {
             Stream.of(shard.listFiles()).map(File::toPath).forEach(files::add);
         }
         return files;

@@ -81,13 +81,14 @@ final class Attempts<T> {
         return successes.size() >= wanted;
     }
 
-    /** Gives the attempts that are still running a little longer. */
-    void linger(Duration time) throws InterruptedIOException {
+    /** Gives the attempts that are still running a little longer, and replaces failed ones while fewer than wanted are left. */
+    void linger(int wanted, Duration time) throws InterruptedIOException {
         long deadline = System.nanoTime() + time.toNanos();
-        boolean inTime = true;
-        while (inTime && running() > 0) {
-            inTime = collect(deadline - System.nanoTime());
-        }
+        do {
+            if (!failures.isEmpty() && successes.size() + running() < wanted) {
+                startNext();
+            }
+        } while (running() > 0 && collect(deadline - System.nanoTime()));
     }
 
     Map<String, T> successes() {

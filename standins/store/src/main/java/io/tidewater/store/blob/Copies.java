@@ -63,8 +63,10 @@ public final class Copies {
                 attempts.successes().keySet().forEach(node -> peers.discard(node, draft.blob()));
                 throw new IOException("Cannot store %d copies: %s".formatted(requiredCopies, attempts.failures()));
             }
-            attempts.linger(Duration.ofNanos(
-                    Math.clamp((System.nanoTime() - began) / 2, MIN_GRACE.toNanos(), MAX_GRACE.toNanos())));
+            attempts.linger(
+                    Membership.COPIES,
+                    Duration.ofNanos(
+                            Math.clamp((System.nanoTime() - began) / 2, MIN_GRACE.toNanos(), MAX_GRACE.toNanos())));
             return Map.copyOf(attempts.successes());
         } finally {
             var _ = attempts.allFinished().whenCompleteAsync((_, _) -> remove(draft), diskThreads);

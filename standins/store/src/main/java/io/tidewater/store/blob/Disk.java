@@ -11,6 +11,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,10 +21,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** This node's copies: one file for each blob, spread over {@link #SHARDS} directories. */
 public final class Disk {
+    public static final Duration PROBE_PERIOD = Duration.ofSeconds(3);
+
     static final int SHARDS = 64;
+    private static final Duration HUNG_AFTER = Duration.ofSeconds(30);
 
     private static final int MAX_SUSPECTS = 1000;
 
@@ -42,6 +47,8 @@ public final class Disk {
     private final AtomicLong draftNumber = new AtomicLong();
     private final AtomicInteger filling = new AtomicInteger();
     private final Set<BlobId> suspects = ConcurrentHashMap.newKeySet();
+    private volatile long probedAt = System.nanoTime();
+    private volatile @Nullable String probeFailure;
 
     /** @param reserveBytes left free, so that a full disk can still log the deletes that relieve it */
     public Disk(Path directory, long reserveBytes) throws IOException {
@@ -59,14 +66,28 @@ public final class Disk {
         DurableFiles.sync(directory);
     }
 
-    /** Why no more objects fit, if none do. */
+    /** Why it takes no more objects, if it takes none. */
     public Optional<String> problem() {
         try {
             requireRoom(0);
-            return Optional.empty();
         } catch (IOException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
+        return System.nanoTime() - probedAt > HUNG_AFTER.toNanos()
+                ? Optional.of("Its disk has not finished a write for %d s.".formatted(HUNG_AFTER.toSeconds()))
+                : Optional.ofNullable(probeFailure);
+    }
+
+    /** Takes a byte along the way of a copy. One thread calls it, every {@link #PROBE_PERIOD}. */
+    public void probe() {
+        try (var draft = new Draft(new Blob(BlobId.FIRST, 1), newDraftPath())) {
+            DurableFiles.sync(Files.write(draft.file(), new byte[1]));
+            Files.delete(Files.move(draft.file(), blobs.resolve("probe"), StandardCopyOption.ATOMIC_MOVE));
+            probeFailure = null;
+        } catch (IOException e) {
+            probeFailure = "It cannot write to its disk, so it takes no copies: " + e.getMessage();
+        }
+        probedAt = System.nanoTime();
     }
 
     /** Files whose bytes are still arriving. */

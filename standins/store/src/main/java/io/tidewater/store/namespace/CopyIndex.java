@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -18,6 +19,9 @@ final class CopyIndex {
     private final Map<BlobId, Placement> placements = new HashMap<>();
     private final Map<String, NavigableSet<BlobId>> holdings = new HashMap<>();
     private final Map<String, NavigableSet<BlobId>> moves = new HashMap<>();
+    /** Those that can be read, but have too few copies on nodes that are up. */
+    private final NavigableSet<BlobId> lacking = new TreeSet<>();
+
     private long bytes;
     private long unreadable;
 
@@ -34,8 +38,10 @@ final class CopyIndex {
                 .map(Member::name)
                 .collect(Collectors.toSet());
         unreadable = 0;
+        lacking.clear();
         placements.replaceAll((blob, before) -> {
             unreadable += isReadable(before.object()) ? 0 : 1;
+            noteIfLacking(before.object());
             List<String> homes = changed.homes(blob);
             if (homes.equals(before.homes())) {
                 return before;
@@ -57,6 +63,7 @@ final class CopyIndex {
         placements.put(object.blob(), placement);
         object.holders().forEach(node -> of(holdings, node).add(object.blob()));
         placement.movers().forEach(node -> of(moves, node).add(object.blob()));
+        noteIfLacking(object);
         count(object, 1);
     }
 
@@ -64,7 +71,25 @@ final class CopyIndex {
         Placement placement = Objects.requireNonNull(placements.remove(object.blob()));
         object.holders().forEach(node -> of(holdings, node).remove(object.blob()));
         placement.movers().forEach(node -> of(moves, node).remove(object.blob()));
+        lacking.remove(object.blob());
         count(object, -1);
+    }
+
+    List<Placement> shortOfCopies(int limit) {
+        return page(lacking, BlobId.FIRST, limit).placements();
+    }
+
+    Optional<StoredObject> ifShortOfCopies(BlobId blob) {
+        return Optional.ofNullable(get(blob))
+                .filter(_ -> lacking.contains(blob))
+                .map(Placement::object);
+    }
+
+    private void noteIfLacking(StoredObject object) {
+        long copies = object.holders().stream().filter(present::contains).count();
+        if (copies > 0 && copies < Math.min(Membership.COPIES, present.size())) {
+            lacking.add(object.blob());
+        }
     }
 
     Query.Page holdings(String node, BlobId after, int limit) {

@@ -59,6 +59,14 @@ final class Namespace {
         return copies.summary();
     }
 
+    List<Placement> shortOfCopies(int limit) {
+        return copies.shortOfCopies(limit);
+    }
+
+    Optional<StoredObject> ifShortOfCopies(BlobId blob) {
+        return copies.ifShortOfCopies(blob);
+    }
+
     Outcome apply(Command command) {
         return switch (command) {
             case Command.Put(StoredObject object, boolean ifAbsent, var runs) ->

@@ -23,7 +23,7 @@ import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the {@link Namespace} on a voter, and while it leads, does the two chores that need a clock. */
+/** Keeps the {@link Namespace} on a voter, and while it leads, does the chores that need a clock. */
 public final class NamespaceMachine implements StateMachine {
     private static final Duration GENERATION = Duration.ofMinutes(1);
     private static final String SNAPSHOT_FILE = "namespace-1.json.gz";
@@ -34,6 +34,8 @@ public final class NamespaceMachine implements StateMachine {
     private final Map<String, Long> heardAt = new HashMap<>();
     private Namespace namespace = new Namespace(Namespace.Image.EMPTY);
     private long index;
+    private final Spares spares = new Spares();
+    private long sparesPlannedAt = System.nanoTime();
     private long generationStartedAt = System.nanoTime();
 
     @Override
@@ -90,6 +92,9 @@ public final class NamespaceMachine implements StateMachine {
                 heardAt.put(node, System.nanoTime());
             }
             answer = namespace.answer(query);
+            if (query instanceof Query.Moves moves) {
+                answer = spares.addTo((Query.Page) answer, moves, namespace);
+            }
         }
         return Codec.encode(answer);
     }
@@ -128,10 +133,18 @@ public final class NamespaceMachine implements StateMachine {
         return namespace.summary();
     }
 
-    /** Closes old generations, and gives up on nodes that have been silent for too long. */
+    /** Closes old generations, and gives up on nodes that have been silent, or have owed a copy, for too long. */
     public void lead(Leadership leadership, Duration patience) {
+        planSpares(patience);
         for (Command command : dueCommands(patience)) {
             var _ = leadership.append(ByteBuffer.wrap(Codec.encode(command)));
+        }
+    }
+
+    private synchronized void planSpares(Duration patience) {
+        if (System.nanoTime() - sparesPlannedAt > patience.toNanos() / 2) {
+            spares.nextRound(namespace);
+            sparesPlannedAt = System.nanoTime();
         }
     }
 
