@@ -8,8 +8,10 @@
 
 **Fix.** `LogHold` ends the wait once the log has grown by the snapshot's size plus 16 intervals between snapshots, or by an eighth of the free disk. A follower that is faster than the writers is done by then. `Pace` makes a member that is 15 s behind say so. Store voters share both.
 
+**The first try failed.** With the log purged, the leader sent the full follower a snapshot thirty times a second, and ran out of heap. It now rests for 3 s between transfers. Ratis also kept the files of every broken transfer, which may be why a replaced node once filled its disk. `IncomingSnapshots` deletes them.
+
 **Rejected.** Counting only a follower that makes progress: one that fails at 80% of each snapshot always does. Keeping a full member from starting: a lone one must run to free its own space.
 
-**Test.** `LaggardTest`.
+**Test.** `LaggardTest` and `IncomingSnapshotsTest`.
 
 **Cost.** A leader that is short of disk can cut a transfer short, and the follower then starts again.

@@ -122,7 +122,11 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                         .directExecutor()
                         .callExecutor(new CallThreads(config.group())));
         new Transport.Listener(
-                        follower -> followers.put(follower.getId(), follower), this::fail, incarnations::stamp, replies)
+                        follower -> followers.put(follower.getId(), follower),
+                        this::fail,
+                        incarnations::stamp,
+                        replies,
+                        new IncomingSnapshots(Snapshots.staging(config)))
                 .addTo(parameters);
         this.threads = new RatisThreads(config.self().name(), this::fail);
         this.server = RaftServer.newBuilder()
