@@ -33,6 +33,8 @@ import java.util.function.Supplier;
 /** Runs capture beside a real PostgreSQL. Its disk is only a cache: all its state is in the metalog. */
 public final class PostgresCaptureNode implements Node {
     /** Of the bound on retained log, the share at which the operator is warned. */
+    private static final long USUALLY_HELD_BYTES = 192 << 20;
+
     private static final double WARNING_SHARE = 0.75;
 
     private static final int MAX_TABLES_NAMED = 10;
@@ -206,6 +208,11 @@ public final class PostgresCaptureNode implements Node {
         }
         long headroom = health.slot().bytesUntilLost().orElse(Long.MAX_VALUE);
         long retained = health.endOfLog() - health.slot().restartPoint();
+        if (backlog <= WARNING_SHARE * bound && retained - backlog > Math.max(bound, USUALLY_HELD_BYTES)) {
+            warnings.add(
+                    "An open transaction makes PostgreSQL hold %d MB of log for the mirror. End the oldest one in pg_stat_activity or pg_prepared_xacts."
+                            .formatted(retained >> 20));
+        }
         if (retained > WARNING_SHARE * ((double) retained + headroom)) {
             warnings.add(
                     "After %d MB more of log, max_slot_wal_keep_size makes PostgreSQL give up the slot, and every table is copied again."

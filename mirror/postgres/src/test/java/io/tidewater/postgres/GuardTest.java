@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -17,7 +18,6 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,22 +55,24 @@ class GuardTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "Log that an idle transaction holds in the slot does not count towards the bound",
-            failsWith = "Expecting code to raise a throwable")
-    void logThatAnIdleTransactionHoldsCountsTowardsTheBound() {
+    void logThatAnIdleTransactionHoldsIsBoundedToo() {
         rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
         rig.set("source.max_backlog", "40MB");
         rig.start();
         try (SourceConnection idle = SourceDatabase.of(rig.config()).connect()) {
             idle.run("BEGIN; INSERT INTO public.t DEFAULT VALUES");
-            for (int segment = 0; segment < 4; segment++) {
+            for (int segment = 0; segment < 17; segment++) {
+                if (segment < 8) {
+                    rig.sql("INSERT INTO t DEFAULT VALUES");
+                }
                 rig.tick();
                 rig.sql("SELECT pg_switch_wal()");
                 awaitSlot();
             }
             assertRefused("INSERT INTO t DEFAULT VALUES", "source.max_backlog");
+            rig.awaitProblem("An open transaction");
         }
+        Eventually.until("writes resume", () -> catchThrowable(() -> rig.sql("INSERT INTO t DEFAULT VALUES")) == null);
     }
 
     @Test

@@ -717,6 +717,32 @@ class HistoryTest {
                                 .collect(joining(",", "@", "")));
     }
 
+    @Test
+    void aSwitchoverLeavesNoSlotThatNothingMoves() throws Exception {
+        TestPostgres standby = standby(false);
+        primary.stop();
+        standby.promote();
+        rig.moveTo(standby);
+        rig.sql("SELECT pg_create_physical_replication_slot('former', true)");
+        primary.configure("primary_slot_name = 'former'");
+        if (version >= 17) {
+            primary.configure("sync_replication_slots = on");
+        }
+        primary.startAsStandbyOf(standby);
+
+        rig.sql("UPDATE t SET v = 'after' WHERE id = 7");
+        rig.assertMirrored();
+        String own =
+                "SELECT count(*) FROM pg_replication_slots s WHERE slot_name = '%s' AND to_json(s) ->> 'synced' IS DISTINCT FROM 'true'"
+                        .formatted(mirror);
+        Eventually.until(
+                "the former primary's slot is gone",
+                () -> primary.client("psql", "-XAtc", own, primary.url("postgres"))
+                        .strip()
+                        .equals("0"));
+        assertThat(rig.query(own)).containsExactly("1");
+    }
+
     /** Capture then has both addresses. */
     private TestPostgres standby(boolean withSlot) throws Exception {
         TestPostgres standby = primary.baseBackup("--write-recovery-conf", "--create-slot", "--slot=standby");

@@ -133,6 +133,12 @@ public final class TestPostgres implements AutoCloseable {
                 folder.resolve("log").toString());
     }
 
+    public void startAsStandbyOf(TestPostgres primary) throws IOException {
+        configure("primary_conninfo = '%s'".formatted(primary.url("postgres")));
+        Files.setOwner(Files.createFile(Path.of(data(), "standby.signal")), Files.getOwner(folder));
+        start();
+    }
+
     public void promote() {
         runAsOwner("pg_ctl", "promote", "-w", "-D", data());
     }

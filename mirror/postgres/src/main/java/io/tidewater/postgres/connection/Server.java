@@ -25,6 +25,11 @@ public record Server(String host, Run run, boolean readOnly, long endOfLog, bool
             return other.startsWith(timeline.substring(0, timeline.indexOf('/') + 1)) && timeline.compareTo(other) < 0;
         }
 
+        /** The timeline's. */
+        public long number() {
+            return Long.parseLong(timeline.substring(timeline.indexOf('/') + 1), 16);
+        }
+
         /** Empty on a standby. */
         public static Optional<Run> of(SourceConnection link) {
             return link.query("""

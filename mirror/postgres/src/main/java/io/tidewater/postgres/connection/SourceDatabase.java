@@ -75,7 +75,7 @@ public record SourceDatabase(
                 environment);
     }
 
-    SourceDatabase only(String host) {
+    public SourceDatabase only(String host) {
         return new SourceDatabase(url.only(host), name, messagePrefix, Optional.empty(), environment);
     }
 

@@ -50,13 +50,15 @@ public final class PrimaryWatch implements AutoCloseable {
 
     private void keepAsking(String host) {
         long answeredNanos = environment.nanoTime();
+        var leftSlot = new LeftSlot(database, followed, host);
         try {
             while (true) {
                 environment.sleep(INTERVAL);
                 try {
-                    judge(host, Server.at(database, host));
+                    judge(host, Server.at(database, host), leftSlot);
                     answeredNanos = environment.nanoTime();
                 } catch (DatabaseException e) {
+                    leftSlot.forget();
                     noteSilence(host, Duration.ofNanos(environment.nanoTime() - answeredNanos), e);
                 }
             }
@@ -67,12 +69,15 @@ public final class PrimaryWatch implements AutoCloseable {
         }
     }
 
-    private void judge(String host, Optional<Server> primary) {
+    private void judge(String host, Optional<Server> primary, LeftSlot leftSlot) {
         Optional<Server> other = primary.filter(server -> !server.run().equals(followed.run()));
         if (host.equals(followed.host()) && (primary.isEmpty() || other.isPresent())) {
             throw new ResumeRequest("%s now leads to another server".formatted(host));
         }
-        if (other.filter(server -> Primaries.takesWrites(database, server)).isEmpty()) {
+        if (primary.isEmpty()) {
+            leftSlot.dropIfDue().ifPresentOrElse(problem -> problems.put(host, problem), () -> problems.remove(host));
+        } else if (other.filter(server -> Primaries.takesWrites(database, server))
+                .isEmpty()) {
             problems.remove(host);
         } else if (lineage.hasLeft(other.get())) {
             problems.put(

@@ -1,4 +1,10 @@
 -- Slows writes while the mirror is far behind, and then refuses them.
+-- The most log that the slot may hold for an open transaction. It is far above the bound, since the mirror may be current,
+-- and a long transaction at the peak must not stop the others. A slot also holds the last few seconds' log without one.
+CREATE OR REPLACE FUNCTION @mirror@.max_held_log () RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT least(greatest(4 * (@mirror@.settings() ->> 'max_backlog')::numeric, 256 << 20), 4e18)::bigint
+$$;
+
 -- How much more log may be written until then. No row means that no log is held for this database: it is a copy, or the
 -- slot is lost. Of max_slot_wal_keep_size, half is left for running statements and for what the guard cannot refuse.
 CREATE OR REPLACE FUNCTION @mirror@.log_room () RETURNS TABLE (backlog bigint, by_setting bigint, by_server bigint) LANGUAGE sql STABLE AS $$
@@ -40,7 +46,7 @@ BEGIN
     coalesce(min(since - (since - '0/0') % (bound / 8 + 1) + bound / 2), '0/0'),
     to_json(pg_conf_load_time()) #>> '{}', to_json(pg_postmaster_start_time()) #>> '{}', 'max_slot_wal_keep_size', kept) INTO body
   FROM pg_get_replication_slots(), LATERAL (VALUES (confirmed_flush_lsn, (@mirror@.settings() ->> 'max_backlog')::bigint),
-    (restart_lsn, nullif(pg_size_bytes(kept), -1) / 2)) bounds(since, bound)
+    (restart_lsn, @mirror@.max_held_log()), (restart_lsn, nullif(pg_size_bytes(kept), -1) / 2)) bounds(since, bound)
   WHERE slot_name = '@mirror@';
   IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = '@mirror@.may_be_near_bound'::regproc AND prosrc = body) THEN
     PERFORM @mirror@.write_state(format('CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS %L', body));
@@ -65,6 +71,11 @@ BEGIN
     RAISE insufficient_resources USING
       MESSAGE = format('the mirror is more than %s behind, so writes to mirrored tables are refused', limit_name),
       HINT = '`tidewater status` says why, and how to raise or lift the bound.';
+  ELSIF share_left IS NOT NULL AND EXISTS (SELECT FROM pg_get_replication_slots()
+      WHERE slot_name = '@mirror@' AND pg_current_wal_lsn() - restart_lsn > @mirror@.max_held_log()) THEN
+    RAISE insufficient_resources USING
+      MESSAGE = 'an open transaction holds over four times source.max_backlog of log, so writes to mirrored tables are refused',
+      HINT = 'End the oldest transaction in pg_stat_activity or pg_prepared_xacts, or raise source.max_backlog.';
   ELSIF share_left < 0.25 AND current_setting('@mirror@.slowed', true) IS DISTINCT FROM 'on' THEN
     PERFORM set_config('@mirror@.slowed', 'on', true), pg_sleep(0.1 * (1 - share_left / 0.25));
   END IF;

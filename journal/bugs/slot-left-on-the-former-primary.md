@@ -1,0 +1,15 @@
+# After a switchover, the slot stayed on the former primary
+
+**Found by** an independent tester (a model), on the guide to failing over.
+
+**How it showed.** The former primary, now a standby, held log without bound, and could not synchronize the new slot. `status` was healthy.
+
+**Cause.** Capture passed over every host that was a standby.
+
+**Fix.** `LeftSlot` drops a standby's slot of the mirror that is not synchronized and is still before the last promotion. It waits 30 s first, unless that standby synchronizes slots, so that a failover manager's copy is spared.
+
+**Rejected.** Advancing it. Without `hot_standby_feedback`, PostgreSQL 15 would later decode from it with catalog rows missing.
+
+**Test.** `HistoryTest.aSwitchoverLeavesNoSlotThatNothingMoves`.
+
+**Limit.** Capture cannot reach a host that the source's address does not name.
