@@ -51,7 +51,7 @@ final class Roles {
             case QUERY -> {
                 HttpServer port = HttpPorts.bind(context.self(), context.self().extraPort(), Tls.forUsers(context));
                 QueryNode query = QueryNode.start(context, store);
-                CatalogServer.start(port, context, store, query::applied, query.access(), query::lendHeap);
+                CatalogServer.start(port, context, store, query::applied, query.access());
                 yield query;
             }
         };

@@ -8,15 +8,25 @@ import org.jspecify.annotations.Nullable;
  * grows while it is met. Caches are not counted here: they evict to limits of their own.
  *
  * <pre>
- * STATEMENTS       heap that grows with the data, charged through {@link Work}
- *   a part for     results that wait for their clients
- *   a part for     prepared statements and portals
- * STRINGS          native memory for the strings on their way into DuckDB
+ * CLIENTS            all heap that clients can grow; a query node limits it by its {@link HeapShare}s
+ *   STATEMENTS       what grows with the data, charged through {@link Work}
+ *     a part for     results that wait for their clients
+ *     a part for     what sessions keep, once that is much
+ *   TURNS            the largest messages and rows
+ *   a part for       other large messages and rows
+ *   a part for       connections, and the little that most sessions keep
+ *   the rest         files on their way to Iceberg's clients
+ * STRINGS            native memory for the strings on their way into DuckDB
  * </pre>
  */
 public final class MemoryAccount {
+    public static final MemoryAccount CLIENTS =
+            new MemoryAccount(Runtime.getRuntime().maxMemory() * 4 / 5);
+
     public static final MemoryAccount STATEMENTS =
-            new MemoryAccount(Runtime.getRuntime().maxMemory() * 3 / 10);
+            CLIENTS.part(Runtime.getRuntime().maxMemory() * 3 / 10);
+
+    public static final MemoryAccount TURNS = CLIENTS.part(Runtime.getRuntime().maxMemory() * 55 / 100);
 
     /** It has no room until DuckDB's limits are known. */
     public static final MemoryAccount STRINGS = new MemoryAccount(0);
@@ -33,6 +43,7 @@ public final class MemoryAccount {
     private final @Nullable MemoryAccount whole;
     private final AtomicLong used = new AtomicLong();
     private volatile long limit;
+    private volatile Runnable afterChange = () -> {};
 
     public MemoryAccount(long limitBytes) {
         this(null, limitBytes);
@@ -50,6 +61,11 @@ public final class MemoryAccount {
 
     public void limitTo(long bytes) {
         limit = bytes;
+    }
+
+    /** The action runs before the bytes that were taken are allocated. It replaces any earlier one. */
+    public void afterEachChange(Runnable action) {
+        afterChange = action;
     }
 
     public long limitBytes() {
@@ -78,13 +94,22 @@ public final class MemoryAccount {
             used.addAndGet(-bytes);
             return false;
         }
+        afterChange.run();
         return true;
     }
 
-    public void giveBack(long bytes) {
-        used.addAndGet(-bytes);
-        if (whole != null) {
-            whole.giveBack(bytes);
+    /** Counts what has a limit of its own, even if that leaves nothing here. */
+    public void take(long bytes) {
+        if (bytes != 0) {
+            used.addAndGet(bytes);
+            if (whole != null) {
+                whole.take(bytes);
+            }
+            afterChange.run();
         }
+    }
+
+    public void giveBack(long bytes) {
+        take(-bytes);
     }
 }

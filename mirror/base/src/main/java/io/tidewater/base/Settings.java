@@ -235,11 +235,11 @@ public final class Settings {
             "query.scan_requests",
             "5",
             "Large requests that each query node keeps open for its shares of a scan of everything, and for all scans beside 100 small queries a second. Each brings about 40 MB/s, and other queries slow down once they fill the machine's link.");
-    public static final Setting<Long> QUERY_RESULT_CACHE = add(
+    public static final Setting<OptionalLong> QUERY_RESULT_CACHE = add(
             "query.result_cache",
-            "64MB",
-            "Heap for answers that are reused while their tables stay the same. `0` turns that off.",
-            Units::bytes);
+            "auto",
+            "Heap for answers that are reused while their tables stay the same. `auto` is 4% of `query.heap` up to 64 MB, and `0` turns that off.",
+            text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.bytes(text)));
 
     // Query nodes: the companion
     public static final Setting<String> COMPANION_PROGRAMS = text(

@@ -7,6 +7,7 @@ import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Bytes that are written whole and then read. Beyond the first few they go to a file without a name. */
 public final class Spool implements AutoCloseable {
-    private static final int HEAP_BYTES = 64 << 10;
+    private static final int HEAP_BYTES = 16 << 10;
 
     private final long maxBytes;
     private final AtomicLong sharedRoom;
@@ -32,12 +33,14 @@ public final class Spool implements AutoCloseable {
     }
 
     public void write(ByteBuffer bytes) {
-        unwritten.put(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-        if (unwritten.size() < HEAP_BYTES) {
+        int offset = bytes.arrayOffset() + bytes.position();
+        int more = unwritten.size() + bytes.remaining();
+        if (more < HEAP_BYTES) {
+            unwritten.put(bytes.array(), offset, bytes.remaining());
             return;
         }
-        written += unwritten.size();
-        if (sharedRoom.addAndGet(-unwritten.size()) < 0 || written > maxBytes) {
+        written += more;
+        if (sharedRoom.addAndGet(-more) < 0 || written > maxBytes) {
             throw new PgException(
                             SqlState.DISK_FULL,
                             "there is no room for so many rows on their way to or from the companion")
@@ -51,7 +54,9 @@ public final class Spool implements AutoCloseable {
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE);
             }
-            Channels.newOutputStream(file).write(unwritten.array(), 0, unwritten.size());
+            OutputStream out = Channels.newOutputStream(file);
+            out.write(unwritten.array(), 0, unwritten.size());
+            out.write(bytes.array(), offset, bytes.remaining());
         } catch (IOException e) {
             throw failure(e);
         }

@@ -20,7 +20,7 @@ public final class SpooledRows implements Result.Rows {
     private final DataInputStream in;
     private final long count;
     private final Predicate<Field> isPrintedAsUsual;
-    private byte[] cell = new byte[256];
+    private final byte[] shortCell = new byte[1024];
     private long taken;
 
     /** @param spool has the bodies of so many DataRow messages */
@@ -54,10 +54,15 @@ public final class SpooledRows implements Result.Rows {
             in.skipNBytes(Short.BYTES);
             for (Field field : fields) {
                 int length = in.readInt();
-                cell = length > cell.length ? new byte[length] : cell;
-                in.readFully(cell, 0, Math.max(length, 0));
-                if (row != null) {
-                    write(field, length, row);
+                if (row == null) {
+                    in.skipNBytes(length);
+                } else if (length < 0) {
+                    row.writeNull();
+                } else {
+                    row.needBeside(length);
+                    byte[] cell = length > shortCell.length ? new byte[length] : shortCell;
+                    in.readFully(cell, 0, length);
+                    write(field, cell, length, row);
                 }
             }
         } catch (IOException e) {
@@ -67,10 +72,8 @@ public final class SpooledRows implements Result.Rows {
         return true;
     }
 
-    private void write(Field field, int length, RowWriter row) {
-        if (length < 0) {
-            row.writeNull();
-        } else if (!row.wantsBinary()) {
+    private void write(Field field, byte[] cell, int length, RowWriter row) {
+        if (!row.wantsBinary()) {
             row.writePrinted(cell, 0, length);
         } else if (!isPrintedAsUsual.test(field)) {
             throw PgException.unsupported(

@@ -1,5 +1,6 @@
 package io.tidewater.engine;
 
+import io.tidewater.base.HeapShare;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import java.nio.file.Path;
@@ -85,6 +86,6 @@ public record EngineLimits(
                 context.self().dataDir().resolve("spill"),
                 context.get(Settings.QUERY_SPILL),
                 heap / 4,
-                context.get(Settings.QUERY_RESULT_CACHE));
+                context.get(Settings.QUERY_RESULT_CACHE).orElse(Math.min(64 << 20, HeapShare.RESULT_CACHE.bytes())));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import io.tidewater.base.HeapShare;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import java.io.IOException;
@@ -26,7 +27,6 @@ public record FollowerOptions(
         Duration retention,
         Duration checkInterval) {
 
-    private static final double SHARE_OF_HEAP = 0.4;
     private static final double BATCHES_SHARE_OF_HEAP = 0.15;
 
     /** Small caches and no disk, for tools, tests and the simulation. */
@@ -35,8 +35,7 @@ public record FollowerOptions(
     }
 
     public static long memoryBytesOf(NodeContext context) {
-        return context.get(Settings.QUERY_MEMORY_CACHE)
-                .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP));
+        return context.get(Settings.QUERY_MEMORY_CACHE).orElse(HeapShare.MEMORY_CACHE.bytes());
     }
 
     static FollowerOptions of(NodeContext context) {

@@ -31,7 +31,7 @@ final class Allowance {
         }
     }
 
-    /** @param lender makes room in the heap for so many bytes, and gets their negative once they are free again */
+    /** @param lender makes room in the heap for so many bytes or throws, and gets their negative once they are free again */
     Allowance(long bytes, LongConsumer lender) {
         this.lender = lender;
         capacity = Ints.saturatedCast(bytes);
@@ -46,7 +46,12 @@ final class Allowance {
     Held take(long bytes) {
         int taken = (int) Math.min(bytes, capacity);
         free.acquireUninterruptibly(taken);
-        lender.accept(bytes);
+        try {
+            lender.accept(bytes);
+        } catch (RuntimeException e) {
+            free.release(taken);
+            throw e;
+        }
         return new Held(taken, bytes);
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.iceberg;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.NodeContext;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.ReadSigner;
@@ -36,15 +37,14 @@ public final class CatalogServer {
     /** Runs on a server that is already bound, until that is stopped.
      *
      * @param applied the state that a read of the target tables would see now
-     * @param lender makes room in the node's heap: see {@link Allowance}
      */
     public static void start(
             HttpServer server,
             NodeContext context,
             S3ObjectStore store,
             Supplier<MirrorState> applied,
-            NewestAccess access,
-            LongConsumer lender) {
+            NewestAccess access) {
+        LongConsumer lender = CatalogServer::chargeHeap;
         long heap = Runtime.getRuntime().maxMemory();
         var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(heap / 8, lender));
         start(server, context, store, store.readSigner(), applied, access, visits, new Rewrites(heap, lender));
@@ -130,5 +130,14 @@ public final class CatalogServer {
 
     private static Refusal unavailable(String why) {
         return new Refusal(HttpURLConnection.HTTP_UNAVAILABLE, "ServiceUnavailable", why);
+    }
+
+    private static void chargeHeap(long bytes) {
+        if (bytes <= 0) {
+            MemoryAccount.CLIENTS.giveBack(-bytes);
+        } else if (!MemoryAccount.CLIENTS.tryTake(bytes)) {
+            throw new Refusal(
+                    HttpURLConnection.HTTP_UNAVAILABLE, "SlowDown", "This node has no memory to spare. Try again.");
+        }
     }
 }

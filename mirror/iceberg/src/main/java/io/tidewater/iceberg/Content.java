@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Bytes;
 import io.tidewater.base.Environment;
+import io.tidewater.base.HeapShare;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
@@ -62,7 +63,7 @@ sealed interface Content {
     record Redacted(DataFile file, Set<Integer> keptColumnIds) implements Content {
         private static final Cache<Redacted, Redaction> RECENT = Caffeine.newBuilder()
                 .weakKeys()
-                .maximumWeight(Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64))
+                .maximumWeight(Math.min(32 << 20, HeapShare.ICEBERG_FOOTERS.bytes()))
                 .weigher((Redacted _, Redaction redaction) -> 2 * redaction.tail().length)
                 .build();
 

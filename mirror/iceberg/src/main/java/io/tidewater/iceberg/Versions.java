@@ -3,6 +3,7 @@ package io.tidewater.iceberg;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.tidewater.base.HeapShare;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.log.LogSlot;
@@ -29,8 +30,7 @@ final class Versions implements Connection.History {
     /** The bucket in which the catalog's clients see its files. */
     static final String BUCKET = "tidewater-catalog";
 
-    private static final long CACHE_BYTES =
-            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+    private static final long CACHE_BYTES = Math.min(256 << 20, HeapShare.ICEBERG_VERSIONS.bytes());
     /** So soon after a version expires, its name stops working. */
     private static final Duration RECHECK = Duration.ofSeconds(10);
 

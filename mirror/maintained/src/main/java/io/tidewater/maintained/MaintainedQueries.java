@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.HeapShare;
 import io.tidewater.base.Metrics;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.Translation;
@@ -83,7 +84,7 @@ public final class MaintainedQueries implements AutoCloseable {
     private final Cache<KeptShape, Watched> watched = Caffeine.newBuilder()
             .weakKeys()
             .executor(Runnable::run)
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
+            .maximumWeight(HeapShare.WATCHED_PARAMETERS.bytes())
             .<KeptShape, Watched>weigher((_, each) -> each.bytes)
             .evictionListener((shape, each, _) -> {
                 Statement statement = each == null ? null : each.statement.get();

@@ -1,5 +1,6 @@
 package io.tidewater.maintained;
 
+import io.tidewater.base.HeapShare;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import java.time.Duration;
@@ -53,8 +54,7 @@ public record Policy(
 
     public static Policy of(NodeContext context) {
         return new Policy(
-                context.get(Settings.QUERY_MAINTAINED_MEMORY)
-                        .orElse(Runtime.getRuntime().maxMemory() / 5),
+                context.get(Settings.QUERY_MAINTAINED_MEMORY).orElse(HeapShare.MAINTAINED_QUERIES.bytes()),
                 Runtime.getRuntime().availableProcessors() / 2.0,
                 0.005,
                 8,

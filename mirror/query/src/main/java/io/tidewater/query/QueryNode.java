@@ -3,6 +3,7 @@ package io.tidewater.query;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
@@ -70,6 +71,9 @@ public final class QueryNode implements Node {
         peerPort = new PeerPort(context);
         peers = new LinkedPeers(context, peerPort);
         mirror = MirrorFollower.start(context, store, peerPort);
+        new ClientsHeap(MemoryAccount.CLIENTS, mirror::lendHeap).enforce();
+        // A client that falls silent in its turn must leave room for the others' statements.
+        MemoryAccount.TURNS.limitTo(MemoryAccount.CLIENTS.limitBytes() / 3 * 2);
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         engine.startWorker();
         int scanRequests = Math.toIntExact(context.get(Settings.QUERY_SCAN_REQUESTS));
@@ -141,11 +145,6 @@ public final class QueryNode implements Node {
         return users.access();
     }
 
-    /** Takes so much from its cache in memory, for other work in this process. A negative amount gives it back. */
-    public void lendHeap(long bytes) {
-        mirror.lendHeap(bytes);
-    }
-
     @Override
     public NodeReport report() {
         return shedding.report();
@@ -181,6 +180,7 @@ public final class QueryNode implements Node {
         backend.close();
         shapes.close();
         engine.close();
+        MemoryAccount.CLIENTS.afterEachChange(() -> {});
         mirror.close();
         peerPort.close();
     }

@@ -3,6 +3,7 @@ package io.tidewater.dialect.value;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import io.tidewater.base.HeapShare;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.pgsql.PgException;
@@ -37,7 +38,7 @@ public final class Regex {
     private static final Pattern DIRECTORS = Pattern.compile("\\*{3}(\\p{XDigit}+):(?:\\*{3}\\1:)*");
 
     private static final Cache<List<String>, Regex> COMPILED = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
+            .maximumWeight(HeapShare.REGULAR_EXPRESSIONS.bytes())
             .<List<String>, Regex>weigher(
                     (_, regex) -> Ints.saturatedCast((regex.tables == null ? 4096 : Regex.BYTES_OF_TABLES)
                             + (long) Regex.BYTES_PER_COMPILED_CHARACTER

@@ -124,9 +124,8 @@ public final class ValueText {
     }
 
     public static List<@Nullable String> elements(String text, boolean vector, char delimiter) {
-        Work.charge((long) Footprint.OBJECT
-                * CharMatcher.is(vector ? ' ' : delimiter).countIn(text));
         if (vector && !text.startsWith("{")) {
+            Work.charge((long) Footprint.OBJECT * CharMatcher.is(' ').countIn(text));
             return new ArrayList<@Nullable String>(
                     Splitter.on(' ').omitEmptyStrings().splitToList(text));
         }

@@ -5,27 +5,29 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one array literal. */
+/** Reads one array literal, and hands on each element as it comes. */
 final class ArrayParser {
     private static final Pattern BOUNDS = Pattern.compile("\\s*\\[(?:([+-]?\\d{1,9}):)?([+-]?\\d{1,9})]");
 
     private final String text;
     private final char delimiter;
-    private final List<@Nullable String> elements = new ArrayList<>();
+    private final Consumer<@Nullable String> elements;
     private final int[] lengths = new int[PgArray.MAX_DIMENSIONS];
     private int elementDepth = -1;
     private int at;
 
-    ArrayParser(String text, char delimiter) {
+    ArrayParser(String text, char delimiter, Consumer<@Nullable String> elements) {
+        this.elements = elements;
         this.text = text;
         this.delimiter = delimiter;
     }
 
-    PgArray parse() {
+    List<PgArray.Dimension> parse() {
         List<PgArray.Dimension> declared = new ArrayList<>();
         Matcher bounds = BOUNDS.matcher(text);
         while (bounds.region(at, text.length()).lookingAt()) {
@@ -44,7 +46,7 @@ final class ArrayParser {
             dimensions.add(declared.isEmpty() ? new PgArray.Dimension(lengths[depth], 1) : declared.get(depth));
             require(dimensions.getLast().length() == lengths[depth]);
         }
-        return new PgArray(dimensions, elements);
+        return dimensions;
     }
 
     private void readLevel(int depth) {
@@ -56,7 +58,7 @@ final class ArrayParser {
             } else {
                 require(elementDepth < 0 || elementDepth == depth);
                 elementDepth = depth;
-                elements.add(accept('"') ? quoted() : unquoted());
+                elements.accept(accept('"') ? quoted() : unquoted());
             }
             length++;
         } while (accept(delimiter));

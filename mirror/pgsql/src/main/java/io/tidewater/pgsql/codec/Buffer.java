@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A growing array of bytes with big-endian appends. Unlike {@link ByteBuffer}, it never has to be sized first. */
 public final class Buffer {
@@ -21,10 +22,25 @@ public final class Buffer {
     private final int initialCapacity;
     private byte[] bytes;
     private int size;
+    private long besideBytes;
+    private LongConsumer room = _ -> {};
 
     public Buffer(int initialCapacity) {
         this.initialCapacity = initialCapacity;
         this.bytes = new byte[initialCapacity];
+    }
+
+    /** @param needed hears how much heap the buffer is about to take in all, and may wait or throw */
+    public void askBeforeGrowing(LongConsumer needed) {
+        room = needed;
+    }
+
+    /** To be called before so much heap is used to make what is appended next. */
+    public void needBeside(long heapBytes) {
+        if (heapBytes > besideBytes) {
+            room.accept(bytes.length + heapBytes);
+            besideBytes = heapBytes;
+        }
     }
 
     public static short shortAt(byte[] array, int offset) {
@@ -54,8 +70,13 @@ public final class Buffer {
 
     /** Empties the buffer, and lets go of the space that a large value needed. */
     public void clear() {
+        clear(MAX_KEPT_SIZE);
+    }
+
+    public void clear(int mostKeptBytes) {
         size = 0;
-        if (bytes.length > MAX_KEPT_SIZE) {
+        besideBytes = 0;
+        if (bytes.length > mostKeptBytes) {
             bytes = new byte[initialCapacity];
         }
     }
@@ -74,7 +95,9 @@ public final class Buffer {
             throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a row may not exceed 1 GB");
         }
         long grown = bytes.length < DOUBLING_SIZE ? 2L * bytes.length : bytes.length + bytes.length / 4L;
-        bytes = Arrays.copyOf(bytes, (int) Math.clamp(grown, Math.min(size + count + 1024, MAX_SIZE), MAX_SIZE));
+        int capacity = (int) Math.clamp(grown, Math.min(size + count + 1024, MAX_SIZE), MAX_SIZE);
+        room.accept(besideBytes + bytes.length + capacity);
+        bytes = Arrays.copyOf(bytes, capacity);
     }
 
     public void put(int value) {

@@ -65,6 +65,7 @@ public record ClientEncoding(String name, Charset charset) {
         if (!affects(text.array(), start, text.size())) {
             return;
         }
+        text.needBeside(3L * (text.size() - start));
         try {
             ByteBuffer bytes = charset.newEncoder()
                     .encode(StandardCharsets.UTF_8.decode(ByteBuffer.wrap(text.array(), start, text.size() - start)));

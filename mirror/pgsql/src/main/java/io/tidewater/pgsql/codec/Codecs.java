@@ -2,6 +2,7 @@ package io.tidewater.pgsql.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.base.Work;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
@@ -12,6 +13,9 @@ import java.time.ZoneId;
  * that is malformed or does not fit gets a {@link PgException} with PostgreSQL's SQLSTATE.
  */
 public final class Codecs {
+    private static final int COPIES = 4;
+    private static final int SHORT_BYTES = 1024;
+
     private Codecs() {}
 
     /** Whether PostgreSQL would store a value of one type in a column of the other without a cast. */
@@ -37,6 +41,7 @@ public final class Codecs {
                 || from == PgType.UNKNOWN
                 || ((from == PgType.VARCHAR || from == PgType.TEXT) && to.base().isString());
         DataType type = direct ? to : DataType.of(from);
+        long held = Work.heldBytes();
         if (binary) {
             Input.binary(type, bytes, offset, offset + length, zone, into);
         } else {
@@ -44,6 +49,11 @@ public final class Codecs {
         }
         if (!direct) {
             Casts.convert(from, to, zone, into);
+        }
+        Work.backTo(held);
+        if (!to.isLong()) {
+            // Whoever holds the input has counted a few copies of it, but an exponent is written out.
+            Work.charge(COPIES * (into.length() - 2L * length - SHORT_BYTES));
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.pgsql.codec;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,13 @@ final class DocumentOutput {
     }
 
     static void hstore(String text, Buffer out) {
-        List<MatchResult> pairs = PAIR.matcher(text).results().toList();
-        out.putInt(pairs.size());
-        for (MatchResult pair : pairs) {
+        int countAt = out.extend(Integer.BYTES);
+        int count = 0;
+        for (Matcher pair = PAIR.matcher(text); pair.find(); count++) {
             sized(pair.group(1), out);
             sized(pair.group(2), out);
         }
+        out.setInt(countAt, count);
     }
 
     private static void sized(@Nullable String escaped, Buffer out) {

@@ -137,9 +137,7 @@ final class Numerics {
             System.arraycopy(minimal, 0, wide, 16 - minimal.length, minimal.length);
             into.setBytes(wide, 0, 16);
         } else {
-            into.setBytes(rounded.setScale(Math.max(rounded.scale(), 0))
-                    .toPlainString()
-                    .getBytes(US_ASCII));
+            into.setBytes(rounded.toPlainString().getBytes(US_ASCII));
         }
     }
 

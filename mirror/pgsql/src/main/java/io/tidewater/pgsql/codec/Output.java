@@ -9,6 +9,9 @@ import java.time.ZoneId;
 
 /** Writes a value of a known type in its text or binary form. */
 final class Output {
+    /** A stored text becomes a string, and its longest part another two on the way to its new form. */
+    static final int COPIES_TO_CONVERT = 5;
+
     private Output() {}
 
     static void write(DataType type, boolean binary, Datum value, ZoneId zone, Buffer out) {
@@ -91,6 +94,7 @@ final class Output {
             Strings.formatUuid(bytes, from, out);
         } else if (base == PgType.TIMESTAMPTZ_ARRAY) {
             // Stored text carries the offsets of whoever wrote it.
+            out.needBeside(2L * COPIES_TO_CONVERT * (to - from));
             PgArray array = PgArray.parse(Strings.trimmed(bytes, from, to));
             out.putText(array.normalized(DataType.of(base.element()), zone).toString());
         } else {
@@ -101,7 +105,13 @@ final class Output {
     private static void binaryBytes(PgType type, byte[] bytes, int from, int to, ZoneId zone, Buffer out) {
         int start = out.size();
         if (type.isArray()) {
-            PgArray.parse(Strings.trimmed(bytes, from, to)).writeBinary(type.element(), zone, out);
+            out.needBeside((long) COPIES_TO_CONVERT * (to - from));
+            PgArray.writeBinary(
+                    Strings.trimmed(bytes, from, to),
+                    ',',
+                    type.element().oid(),
+                    element -> writeBinary(type.element(), element, zone, out),
+                    out);
         } else if (type == PgType.TIME) {
             out.putLong(DateTimeParser.parse(type, bytes, from, to, zone));
         } else if (type == PgType.INTERVAL) {

@@ -1,5 +1,6 @@
 package io.tidewater.pgsql.codec;
 
+import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
@@ -9,7 +10,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record PgArray(List<Dimension> dimensions, List<@Nullable String> elements) {
     static final int MAX_DIMENSIONS = 6;
+    private static final int BYTES_OF_AN_ELEMENT = 48;
+    /** An element is in its list, in the growing text of the whole, and in that text once it is done. */
+    private static final int COPIES = 4;
 
     private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)\\A(null)?\\z|[{}\"\\\\\\s]");
 
@@ -39,7 +42,13 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
     }
 
     public static PgArray parse(String text, char delimiter) {
-        return new ArrayParser(text, delimiter).parse();
+        List<@Nullable String> elements = new ArrayList<>();
+        List<Dimension> dimensions = new ArrayParser(text, delimiter, element -> {
+                    Work.charge(BYTES_OF_AN_ELEMENT);
+                    elements.add(element);
+                })
+                .parse();
+        return new PgArray(dimensions, elements);
     }
 
     /** An array of the same shape, with each element that is not null changed. */
@@ -51,7 +60,12 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
 
     /** The same array with each element as PostgreSQL prints it. */
     PgArray normalized(DataType elementType, ZoneId zone) {
-        return map(it -> Codecs.normalize(it, elementType, zone));
+        return map(it -> charged(Codecs.normalize(it, elementType, zone)));
+    }
+
+    private static String charged(String element) {
+        Work.charge(BYTES_OF_AN_ELEMENT + (long) COPIES * element.length());
+        return element;
     }
 
     /** Gives the text of the element that lies between two offsets. */
@@ -92,7 +106,7 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
             if (length < -1 || length > in.remaining()) {
                 throw invalid.get();
             }
-            elements.add(length < 0 ? null : reader.read(in.position(), in.position() + length));
+            elements.add(length < 0 ? null : charged(reader.read(in.position(), in.position() + length)));
             in.position(in.position() + Math.max(length, 0));
         }
         if (in.hasRemaining()) {
@@ -108,25 +122,31 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
         return in.getInt();
     }
 
-    void writeBinary(PgType elementType, ZoneId zone, Buffer out) {
-        writeBinary(elementType.oid(), element -> Output.writeBinary(elementType, element, zone, out), out);
-    }
+    /** Writes the binary form of a literal, holding only one of its elements at a time. */
+    static void writeBinary(String text, char delimiter, int elementOid, Consumer<String> writeElement, Buffer out) {
+        int start = out.size();
+        boolean[] hasNulls = {false};
+        List<Dimension> dimensions = new ArrayParser(text, delimiter, element -> {
+                    if (element == null) {
+                        hasNulls[0] = true;
+                        out.putInt(-1);
+                    } else {
+                        out.putSized(() -> writeElement.accept(element));
+                    }
+                })
+                .parse();
 
-    void writeBinary(int elementOid, Consumer<String> writeElement, Buffer out) {
-        out.putInt(dimensions.size());
-        out.putInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
-        out.putInt(elementOid);
+        var header = new Buffer(20);
+        header.putInt(dimensions.size());
+        header.putInt(hasNulls[0] ? 1 : 0);
+        header.putInt(elementOid);
         for (Dimension dimension : dimensions) {
-            out.putInt(dimension.length());
-            out.putInt(dimension.lowerBound());
+            header.putInt(dimension.length());
+            header.putInt(dimension.lowerBound());
         }
-        for (String element : elements) {
-            if (element == null) {
-                out.putInt(-1);
-            } else {
-                out.putSized(() -> writeElement.accept(element));
-            }
-        }
+        int end = out.extend(header.size());
+        System.arraycopy(out.array(), start, out.array(), start + header.size(), end - start);
+        System.arraycopy(header.array(), 0, out.array(), start, header.size());
     }
 
     @Override

@@ -25,8 +25,8 @@ final class PrintedOutput {
         if (!printed.array()) {
             scalar(printed, text, zone, out);
         } else {
-            PgArray.parse(text, type.delimiter())
-                    .writeBinary(type.oid(), element -> scalar(printed, element, zone, out), out);
+            PgArray.writeBinary(
+                    text, type.delimiter(), type.oid(), element -> scalar(printed, element, zone, out), out);
         }
     }
 

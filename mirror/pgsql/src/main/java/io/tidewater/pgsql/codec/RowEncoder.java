@@ -41,6 +41,26 @@ public abstract class RowEncoder implements RowWriter {
 
     protected abstract void afterNull(int start);
 
+    /** Whether a cell can take many times the bytes in which it is held. */
+    public final boolean mayGrowMuch() {
+        for (int i = 0; i < types.length; i++) {
+            if (binary[i]
+                    && (types[i].base().isArray() || hasParts(fields.get(i).printed()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasParts(Field.@Nullable Printed printed) {
+        return printed != null && (printed.array() || printed.layout() != null);
+    }
+
+    @Override
+    public final void needBeside(long heapBytes) {
+        out.needBeside(heapBytes);
+    }
+
     public void beginRow() {
         column = 0;
     }
@@ -79,6 +99,7 @@ public abstract class RowEncoder implements RowWriter {
         if (printed == null) {
             Output.writeBytes(type, binary[column], bytes, offset, offset + length, zone, out);
         } else {
+            out.needBeside((long) Output.COPIES_TO_CONVERT * length);
             PrintedOutput.writeBinary(printed, new String(bytes, offset, length, StandardCharsets.UTF_8), zone, out);
         }
         end();
@@ -117,6 +138,7 @@ public abstract class RowEncoder implements RowWriter {
             return;
         }
         DataType declared = begin();
+        out.needBeside(2L * text.length());
         // A numeric with a modifier may be NaN, which only the plain type can hold.
         DataType type = text.equals("NaN") ? DataType.of(declared.base()) : declared;
         Codecs.parse(text, type, zone, parsed);

@@ -87,6 +87,7 @@ public final class CopyWriter extends RowEncoder {
             needed = special[bytes[at] & 0xff];
         }
         if (needed) {
+            out.needBeside(end - start);
             byte[] cell = Arrays.copyOfRange(bytes, start, end);
             out.truncate(start);
             if (options.csv()) {

@@ -17,6 +17,8 @@ record CustomValues(
         Map<String, String> lasting,
         Optional<RoleIdentity> givenRole,
         Optional<RoleIdentity> lastingRole) {
+    private static final long BYTES_OF_AN_ENTRY = 80;
+
     static final CustomValues NONE = new CustomValues(Map.of(), Map.of(), Optional.empty(), Optional.empty());
 
     /** @param value null for the default */
@@ -46,6 +48,15 @@ record CustomValues(
             characters += value.length();
         }
         return characters;
+    }
+
+    /** About the heap that they take. */
+    long bytes() {
+        return bytes(given) + bytes(lasting);
+    }
+
+    private static long bytes(Map<String, String> values) {
+        return BYTES_OF_AN_ENTRY * values.size() + charactersBeside("", values);
     }
 
     CustomValues committed() {

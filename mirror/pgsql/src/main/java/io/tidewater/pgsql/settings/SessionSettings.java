@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -89,6 +90,10 @@ public final class SessionSettings {
 
     /** The application's own settings that have ever been set. As in PostgreSQL, each is empty once it is reset. */
     private final Set<String> customKeys = new HashSet<>();
+
+    private LongConsumer account = _ -> {};
+    private long keyBytes;
+    private long chargedBytes;
 
     private Function<String, Optional<RoleIdentity>> roleCheck = _ -> {
         throw PgException.unsupported("SET ROLE");
@@ -458,9 +463,36 @@ public final class SessionSettings {
                 throw new PgException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have " + MAX_SETTINGS + " settings");
             }
+            charge(chargedBytes + key.length());
+            keyBytes += key.length();
             customKeys.add(key);
         }
-        custom = custom.with(key, value, local);
+        CustomValues changed = custom.with(key, value, local);
+        chargeFor(changed);
+        custom = changed;
+    }
+
+    /** @param heap hears by how many bytes the session's own settings are about to grow, and may refuse, or have shrunk */
+    public void chargeTo(LongConsumer heap) {
+        account = heap;
+        chargedBytes = 0;
+    }
+
+    /** About the heap that stays in use if these values are saved and then changed. */
+    public long keptBytes() {
+        return custom.bytes();
+    }
+
+    /** The charge does not fall within a transaction, whose savepoints may bring earlier values back. */
+    private void chargeFor(CustomValues next) {
+        charge(Math.max(chargedBytes, keyBytes + committedCustom.bytes() + next.bytes()));
+    }
+
+    private void charge(long bytes) {
+        if (bytes != chargedBytes) {
+            account.accept(bytes - chargedBytes);
+            chargedBytes = bytes;
+        }
     }
 
     /** As in PostgreSQL, the role stays. */
@@ -499,6 +531,7 @@ public final class SessionSettings {
     public void endTransaction(boolean commit) {
         if (custom != committedCustom) {
             custom = committedCustom = commit ? custom.committed() : committedCustom;
+            charge(Math.min(chargedBytes, keyBytes + custom.bytes()));
         }
         if (state != committed) {
             committed = commit ? State.of(defaults, state.lasting, state.lasting, zones) : committed;

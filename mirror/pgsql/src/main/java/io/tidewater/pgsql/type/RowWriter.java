@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * whose type is that of its {@link Field}.
  */
 public interface RowWriter {
+    /** To be called before so much heap is taken to hold the next cell. It may wait or throw. */
+    default void needBeside(long heapBytes) {}
+
     void writeNull();
 
     /** A cell of a type that is {@linkplain DataType held as a long}, or a time as microseconds since midnight. */

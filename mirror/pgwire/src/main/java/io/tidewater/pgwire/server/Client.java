@@ -7,6 +7,9 @@ import java.util.function.Predicate;
 
 /** A session's view of its connection. Only {@link #cancel}, {@link #terminate} and the facts are thread-safe. */
 public interface Client {
+    /** What an open result may hold without counting it itself. */
+    long OPEN_RESULT_BYTES = 80 << 10;
+
     String user();
 
     String database();
@@ -41,6 +44,14 @@ public interface Client {
      * @throws io.tidewater.pgsql.PgException 53200 if it cannot have it
      */
     void needMemory(long bytes);
+
+    /**
+     * Charges the session for something that outlives the running statement, until the returned action is run.
+     *
+     * @param bytes beside those of the statement, its parameters and its settings, which are counted too
+     * @throws io.tidewater.pgsql.PgException 53200 if there is no room
+     */
+    Runnable keep(String what, long bytes);
 
     /** Throws 57014 if the running statement was cancelled or has outlasted {@code statement_timeout}. */
     void checkCancelled();

@@ -1,6 +1,8 @@
 package io.tidewater.pgwire.server;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.tidewater.base.MemoryAccount;
+import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.ClientEncoding;
@@ -73,11 +75,23 @@ final class ConnectedClient implements Client {
         this.out = out;
         in.follow(this::encoding);
         out.follow(this::encoding);
+        out.charge(in.memory, this::checkCancelled);
+        settings.chargeTo(more -> {
+            if (more > 0) {
+                in.memory.keep(more, "this setting");
+            } else {
+                in.memory.letGo(-more);
+            }
+        });
     }
 
     void attach(Transaction current, StatementNamespace namespace) {
         transaction = current;
         names = namespace;
+    }
+
+    MemoryBudget.Account memory() {
+        return in.memory;
     }
 
     ClientEncoding encoding() {
@@ -150,6 +164,28 @@ final class ConnectedClient implements Client {
     @Override
     public void needMemory(long bytes) {
         in.memory.need(bytes, this::checkCancelled);
+    }
+
+    @Override
+    public Runnable keep(String what, long bytes) {
+        long all = bytes + Objects.requireNonNull(names).runningBytes();
+        in.memory.keep(all, what);
+        return () -> in.memory.letGo(all);
+    }
+
+    /** Runs a step of a statement as {@link Work}, so that values which grow as they are decoded are counted, and can be stopped. */
+    <T> T work(Supplier<T> step) {
+        try {
+            return Work.run(
+                    () -> {
+                        cancelIfAbandoned();
+                        checkCancelled();
+                    },
+                    step);
+        } catch (MemoryAccount.Exhausted e) {
+            throw new PgException(
+                    SqlState.OUT_OF_MEMORY, "the statement's values need more memory than this node has left", e);
+        }
     }
 
     @Override

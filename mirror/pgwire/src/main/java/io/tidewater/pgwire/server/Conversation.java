@@ -160,6 +160,7 @@ final class Conversation {
             Prepared prepared = prepare(sql, statements.get(i), List.of());
             Portal portal = names.portalToBind("");
             portal.bind(prepared);
+            names.weighUnnamedPortal(client.settings().keptBytes());
 
             Result.Done done = portals.run(portal, 0, true);
             if (i == statements.size() - 1) {
@@ -282,7 +283,7 @@ final class Conversation {
                 return new Prepared.Command(shown, command.get(), declaredTypes, commands.fields(command.get()));
             }
             return new Prepared.OfSession(
-                    shown, VoidArguments.prepare(session, span.sql(), declaredTypes), declaredTypes);
+                    shown, client.work(() -> VoidArguments.prepare(session, span.sql(), declaredTypes)), declaredTypes);
         } catch (PgException e) {
             throw inMessage(e, span);
         } finally {
@@ -298,7 +299,8 @@ final class Conversation {
 
     private void bind(@Nullable Prepared parsedBefore) {
         String name = in.readString();
-        Prepared statement = names.statementToBind(in.readString());
+        String statementName = in.readString();
+        Prepared statement = names.statementToBind(statementName);
         if (!statement.runsInFailedTransaction()) {
             transaction.checkNotFailed();
         }
@@ -306,7 +308,7 @@ final class Conversation {
             throw new PgException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
         }
         Portal portal = names.portalToBind(name);
-        names.keepPortal(name, in.remaining());
+        names.keepPortal(name, statementName, in.remaining() + client.settings().keptBytes());
         portal.bind(
                 statement, statement.equals(parsedBefore), in, client.settings().zone());
         portal.parameters.readNumbersBy(session::literalRules);
@@ -397,7 +399,7 @@ final class Conversation {
         session.noteIdle(transaction.status());
         out.readyForQuery(transaction.status().code);
         if (!holdsReply) {
-            out.flush();
+            out.flushAndShrink();
         }
         isReady = true;
         client.startIdling();

@@ -20,6 +20,7 @@ final class MessageWriter {
     static final char PORTAL_SUSPENDED = 's';
 
     private static final int FLUSH_BYTES = 1 << 16;
+    private static final int IDLE_BYTES = 1 << 13;
 
     final Buffer buffer = new Buffer(1 << 12);
 
@@ -28,6 +29,7 @@ final class MessageWriter {
 
     private OutputStream out;
     private Supplier<ClientEncoding> encoding = () -> ClientEncoding.UTF8;
+    private Runnable afterFlush = () -> {};
     private int unfinished = -1;
 
     MessageWriter(OutputStream out) {
@@ -47,6 +49,16 @@ final class MessageWriter {
     /** @param current gives the client's encoding, which any statement may change */
     void follow(Supplier<ClientEncoding> current) {
         encoding = current;
+    }
+
+    /** From now on a large message waits for its memory, and holds it until it has left. */
+    void charge(MemoryBudget.Account memory, Runnable checkCancelled) {
+        buffer.askBeforeGrowing(bytes -> {
+            if (unfinished >= 0) {
+                memory.needForOutput(bytes, checkCancelled);
+            }
+        });
+        afterFlush = memory::releaseOutput;
     }
 
     void switchTo(OutputStream encrypted) {
@@ -181,6 +193,13 @@ final class MessageWriter {
     void flush() throws IOException {
         out.write(buffer.array(), 0, buffer.size());
         buffer.clear();
+        afterFlush.run();
+    }
+
+    /** For when the client may fall silent. */
+    void flushAndShrink() throws IOException {
+        flush();
+        buffer.clear(IDLE_BYTES);
     }
 
     private void sendAsides() {

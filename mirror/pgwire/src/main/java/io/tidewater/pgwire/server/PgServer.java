@@ -45,6 +45,7 @@ public final class PgServer implements AutoCloseable {
     final Backend backend;
     final Semaphore sessionSlots;
     final MemoryBudget memory = MemoryBudget.ofHeap();
+    private final int maxConnections;
     final byte[] decoySecret = ScramVerifier.randomBytes(32);
 
     /** The connections that are logging in or have used a timeout. Visiting thousands of others would cost a tenth of a core. */
@@ -63,7 +64,8 @@ public final class PgServer implements AutoCloseable {
         this.backend = backend;
         this.listener = listener;
         this.threads = Executors.newThreadPerTaskExecutor(options.threads());
-        this.sessionSlots = new Semaphore(options.maxConnections());
+        this.maxConnections = Math.min(options.maxConnections(), memory.mostConnections());
+        this.sessionSlots = new Semaphore(maxConnections);
     }
 
     /** @throws UncheckedIOException if the address is taken */
@@ -139,7 +141,7 @@ public final class PgServer implements AutoCloseable {
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();
-                int loggingIn = connections.size() - options.maxConnections() + sessionSlots.availablePermits();
+                int loggingIn = connections.size() - maxConnections + sessionSlots.availablePermits();
                 if (loggingIn >= MAX_UNAUTHENTICATED) {
                     socket.close();
                     continue;

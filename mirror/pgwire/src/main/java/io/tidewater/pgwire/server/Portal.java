@@ -25,6 +25,8 @@ final class Portal {
 
     final EncodedValues parameters = new EncodedValues();
     boolean running;
+    /** About the heap that its statement, parameters and settings take. */
+    long bytes;
 
     private final Buffer bindMessage = new Buffer(0);
     private @Nullable Prepared prepared;

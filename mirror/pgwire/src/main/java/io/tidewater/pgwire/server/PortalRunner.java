@@ -134,7 +134,7 @@ final class PortalRunner {
         if (prepared.statement().isQuery()) {
             transaction.enterSession();
         }
-        Result result = prepared.execute(portal.parameters, portal.completesPreparing());
+        Result result = client.work(() -> prepared.execute(portal.parameters, portal.completesPreparing()));
         portal.start(result);
         return result;
     }
@@ -202,7 +202,7 @@ final class PortalRunner {
         var reader =
                 new CopyReader(copy.fields(), copy.options(), client.settings().zone(), copy.rows());
         return receive(copy.fields().size(), false, () -> feed(reader), () -> {
-            long copied = reader.finish();
+            long copied = client.work(reader::finish);
             copy.atEnd().run();
             return new Result.Done("COPY", copied);
         });
@@ -243,7 +243,10 @@ final class PortalRunner {
         client.needMemory((long) MessageReader.COPIES * (reader.unfinishedBytes() + in.remaining()));
         reader.take(in.array(), in.offset(), in.remaining());
         in.release();
-        reader.readLines();
+        var _ = client.work(() -> {
+            reader.readLines();
+            return true;
+        });
         if ((long) MessageReader.COPIES * reader.unfinishedBytes() <= MemoryBudget.FREE_BYTES) {
             in.memory.release();
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -20,22 +21,34 @@ import java.util.function.Function;
 record RowSender(ConnectedClient client, MessageWriter out, char messageType, Function<Buffer, RowEncoder> encoders) {
     private static final int ROWS_SENT_ALONE = 2048;
     private static final int RUNS_AT_ONCE = 4;
+    private static final long BYTES_OF_A_RUN = 6 << 20;
 
     /** Returns how many were sent. Each message starts with the prefix. */
     long send(Result.Rows rows, long limit, byte... prefix) throws IOException {
         RowEncoder encoder = encoders.apply(out.buffer);
         long sent = 0;
+        long aloneUntil = encoder.mayGrowMuch() ? Long.MAX_VALUE : ROWS_SENT_ALONE;
         while (sent < limit) {
             client.checkCancelled();
             if (!write(rows, prefix, encoder, out)) {
                 break;
             }
             out.flushIfFull();
-            if (++sent > ROWS_SENT_ALONE) {
-                sent += sendRuns(rows, limit - sent, prefix);
+            if (++sent > aloneUntil) {
+                sent += sendRunsIfAffordable(rows, limit - sent, prefix);
+                aloneUntil = sent + ROWS_SENT_ALONE;
             }
         }
         return sent;
+    }
+
+    private long sendRunsIfAffordable(Result.Rows rows, long limit, byte[] prefix) throws IOException {
+        Optional<Runnable> release = client.memory().trySpare(RUNS_AT_ONCE * BYTES_OF_A_RUN);
+        try {
+            return release.isPresent() ? sendRuns(rows, limit, prefix) : 0;
+        } finally {
+            release.ifPresent(Runnable::run);
+        }
     }
 
     private long sendRuns(Result.Rows rows, long limit, byte[] prefix) throws IOException {

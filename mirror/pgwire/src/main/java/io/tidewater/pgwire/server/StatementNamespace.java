@@ -1,5 +1,7 @@
 package io.tidewater.pgwire.server;
 
+import static io.tidewater.pgwire.server.MemoryBudget.noRoomToKeep;
+
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import java.util.HashMap;
@@ -15,11 +17,33 @@ final class StatementNamespace {
     /** A short text can return every column of a wide table. */
     private static final int BYTES_OF_A_FIELD = 150;
 
-    private record Kept(Prepared statement, long bytes) {}
+    /** A statement stays charged for as long as its name or a named portal holds it. */
+    private final class Kept {
+        final Prepared statement;
+        final long bytes;
+        int holders;
+
+        Kept(Prepared statement, long bytes) {
+            this.statement = statement;
+            this.bytes = bytes;
+        }
+
+        boolean tryHold() {
+            boolean held = holders > 0 || memory.tryKeep(bytes);
+            holders += held ? 1 : 0;
+            return held;
+        }
+
+        void letGo() {
+            if (--holders == 0) {
+                memory.letGo(bytes);
+            }
+        }
+    }
 
     private final Map<String, Kept> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
-    private final Map<String, Long> portalBytes = new HashMap<>();
+    private final Map<String, Runnable> portalReleases = new HashMap<>();
     private final Map<String, Long> portalNumbers = new HashMap<>();
     private final Portal unnamed = new Portal();
     private final MemoryBudget.Account memory;
@@ -53,15 +77,14 @@ final class StatementNamespace {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         checkRoom(statements, MAX_STATEMENTS, "prepared statements");
-        long bytes = weigh(statement);
-        if (!memory.tryKeep(bytes)) {
+        var kept = new Kept(statement, weigh(statement));
+        if (!kept.tryHold()) {
             if (!name.isEmpty()) {
                 throw noRoomToKeep("this prepared statement");
             }
             unnamedStatement = Unnamed.TO_RUN_ONCE;
-            bytes = 0;
         }
-        statements.put(name, new Kept(statement, bytes));
+        statements.put(name, kept);
     }
 
     private long weigh(Prepared statement) {
@@ -78,7 +101,7 @@ final class StatementNamespace {
     Prepared statement(String name) {
         Kept kept = statements.get(name);
         if (kept != null) {
-            return kept.statement();
+            return kept.statement;
         }
         throw name.isEmpty() && unnamedStatement == Unnamed.DROPPED
                 ? noRoomToKeep("the unnamed statement after its first run")
@@ -111,7 +134,9 @@ final class StatementNamespace {
 
     void closeStatement(String name) {
         Kept closed = statements.remove(name);
-        memory.letGo(closed == null ? 0 : closed.bytes());
+        if (closed != null && (!name.isEmpty() || unnamedStatement == Unnamed.KEPT)) {
+            closed.letGo();
+        }
         if (name.isEmpty()) {
             unnamedStatement = Unnamed.KEPT;
         }
@@ -124,18 +149,45 @@ final class StatementNamespace {
     }
 
     /** The unnamed portal lets go of its parameters once it has run. */
-    void keepPortal(String name, long bytes) {
-        if (!name.isEmpty()) {
-            if (!memory.tryKeep(bytes)) {
-                throw noRoomToKeep("this portal");
-            }
-            memory.letGo(Objects.requireNonNullElse(portalBytes.put(name, bytes), 0L));
+    void keepPortal(String name, String statementName, long ownBytes) {
+        Kept statement = Objects.requireNonNull(statements.get(statementName));
+        portals.getOrDefault(name, unnamed).bytes = statement.bytes + ownBytes;
+        if (name.isEmpty()) {
+            return;
+        }
+        releasePortal(name);
+        long bytes = ownBytes + Client.OPEN_RESULT_BYTES;
+        memory.keep(bytes, "this portal");
+        if (!statement.tryHold()) {
+            memory.letGo(bytes);
+            throw noRoomToKeep("this portal");
+        }
+        portalReleases.put(name, () -> {
+            memory.letGo(bytes);
+            statement.letGo();
+        });
+    }
+
+    private void releasePortal(String name) {
+        Runnable release = portalReleases.remove(name);
+        if (release != null) {
+            release.run();
         }
     }
 
-    private static PgException noRoomToKeep(String what) {
-        return new PgException(SqlState.OUT_OF_MEMORY, "this node has no memory to keep " + what)
-                .withHint("Close large prepared statements and portals, or give the node a larger heap.");
+    /** For the statement that was weighed last. */
+    void weighUnnamedPortal(long ownBytes) {
+        unnamed.bytes = nextPlanBytes + ownBytes;
+    }
+
+    /** Of the portal that is running. */
+    long runningBytes() {
+        return unnamed.running
+                ? unnamed.bytes
+                : portals.values().stream()
+                        .filter(portal -> portal.running)
+                        .mapToLong(portal -> portal.bytes)
+                        .sum();
     }
 
     Portal portalToBind(String name) {
@@ -175,7 +227,7 @@ final class StatementNamespace {
         if (portal != null) {
             portal.close();
             portalNumbers.remove(name);
-            memory.letGo(Objects.requireNonNullElse(portalBytes.remove(name), 0L));
+            releasePortal(name);
         }
     }
 
@@ -192,8 +244,8 @@ final class StatementNamespace {
         portals.values().forEach(Portal::close);
         portals.clear();
         portalNumbers.clear();
-        portalBytes.values().forEach(memory::letGo);
-        portalBytes.clear();
+        portalReleases.values().forEach(Runnable::run);
+        portalReleases.clear();
     }
 
     private static void checkRoom(Map<String, ?> open, int limit, String what) {

@@ -29,6 +29,7 @@ final class Transaction {
             Runnable undoSession) {}
 
     private static final int MAX_SAVEPOINTS = 10_000;
+    private static final int BYTES_OF_A_SAVEPOINT = 256;
     private static final Result.Done COMMITTED = Result.Done.of("COMMIT");
     private static final Result.Done ROLLED_BACK = Result.Done.of("ROLLBACK");
 
@@ -236,12 +237,10 @@ final class Transaction {
         }
         SessionSettings.Saved settings = client.settings().save();
         long bytes = !savepoints.isEmpty() && savepoints.getLast().settings().isSameAs(settings) ? 0 : settings.bytes();
-        if (!memory.tryKeep(bytes)) {
-            throw new PgException(
-                            SqlState.OUT_OF_MEMORY, "this node has no memory to keep the settings of another savepoint")
-                    .withHint("Release some savepoints.");
-        }
-        savepoints.add(new Savepoint(name, mode().readOnly(), settings, bytes, names.savepoint(), session.savepoint()));
+        bytes += BYTES_OF_A_SAVEPOINT + name.length();
+        Runnable undoSession = session.savepoint();
+        memory.keep(bytes, "another savepoint");
+        savepoints.add(new Savepoint(name, mode().readOnly(), settings, bytes, names.savepoint(), undoSession));
     }
 
     void release(String name) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One session's SQL cursors. Each is one read, fixed by its DECLARE, and moves only forward. */
 final class Cursors {
-    private static final int MAX_CURSORS = 32;
+    private static final int MAX_CURSORS = 1000;
 
     private enum Life {
         TRANSACTION,
@@ -29,6 +29,7 @@ final class Cursors {
         final CursorRows result;
         final long number;
         final boolean noScroll;
+        final Runnable release;
         Life life;
         /** The number of the row that it is on, which is one more than the last once it has passed that. */
         long position;
@@ -40,8 +41,9 @@ final class Cursors {
         @Nullable
         Fetched sending;
 
-        Cursor(CursorRows result, long number, Command.Declare declare) {
+        Cursor(CursorRows result, long number, Command.Declare declare, Runnable release) {
             this.result = result;
+            this.release = release;
             this.number = number;
             noScroll = declare.noScroll();
             life = declare.withHold() ? Life.SESSION_IF_COMMITTED : Life.TRANSACTION;
@@ -71,6 +73,9 @@ final class Cursors {
                 ended = !take.getAsBoolean();
                 failed = false;
                 position++;
+                if (ended) {
+                    result.close();
+                }
             }
             return !ended;
         }
@@ -159,7 +164,13 @@ final class Cursors {
             throw new PgException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have " + MAX_CURSORS + " open cursors");
         }
-        open.put(declare.cursor(), new Cursor(query.get(), ++declared, declare));
+        Runnable release = client.keep("this cursor", Client.OPEN_RESULT_BYTES);
+        try {
+            open.put(declare.cursor(), new Cursor(query.get(), ++declared, declare, release));
+        } catch (RuntimeException e) {
+            release.run();
+            throw e;
+        }
         return Result.Done.of("DECLARE CURSOR");
     }
 
@@ -241,7 +252,10 @@ final class Cursors {
                 if (cursor.sending != null) {
                     cursor.sending.overtaken = cursor.sending.remaining > 0 && !cursor.ended;
                 }
-                cursor.result.close();
+                cursor.release.run();
+                if (!cursor.ended) {
+                    cursor.result.close();
+                }
             }
             return ending;
         });

@@ -457,12 +457,17 @@ final class QueryRunner implements AutoCloseable {
 
     /** Their elements become objects several times over, before the query queues for a lane. */
     private void admitArrays(Values parameters) {
+        client.needMemory(
+                BYTES_PER_ARRAY_CHARACTER * QueryEngine.work(reads::checkWanted, () -> arrayCharacters(parameters)));
+    }
+
+    private static long arrayCharacters(Values parameters) {
         long characters = 0;
         for (int i = 0; i < parameters.size(); i++) {
             String text = parameters.type(i).isArray() ? parameters.text(i) : null;
             characters += text == null ? 0 : text.length();
         }
-        client.needMemory(characters * BYTES_PER_ARRAY_CHARACTER);
+        return characters;
     }
 
     private void follow(Snapshot snapshot) {

@@ -50,7 +50,7 @@ final class QuerySession implements Session {
                 shared.context().environment(),
                 shared.context().get(Settings.TABLES_RETENTION));
         cursors = new Cursors(client);
-        views = new SessionViews(shared.users(), reads);
+        views = new SessionViews(shared.users(), reads, client);
         companion = new CompanionSession(shared.companion());
         runner = new QueryRunner(shared, client, reads, views, companion);
         var temporaryNames = new TemporaryNames(client, runner, companion);

@@ -5,9 +5,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.objects.StoreException;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.view.Draft;
 import io.tidewater.query.view.OwnObjects;
 import io.tidewater.table.access.Grants;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * made again on the newest objects and stored at once. So writers take no lock, and fail only if their changes no longer fit.
  */
 final class SessionViews {
+    private static final int BYTES_OF_A_CHANGE = 2048;
+
     private record Change(Grants writer, Consumer<Draft> edit) {}
 
     private record Pending(OwnObjects base, List<Change> changes, OwnObjects result) {
@@ -48,12 +52,17 @@ final class SessionViews {
 
     private final Users users;
     private final SessionReads reads;
+    private final Client client;
+    /** Each gives back what a change, or a savepoint's copy of the lists, has been charged. */
+    private final List<Runnable> releases = new ArrayList<>();
+
     private @Nullable Pending pending;
 
     /** Whether the store has been asked, and has answered, since the client's last message. */
     private boolean isConfirmed;
 
-    SessionViews(Users users, SessionReads reads) {
+    SessionViews(Users users, SessionReads reads, Client client) {
+        this.client = client;
         this.users = users;
         this.reads = reads;
     }
@@ -122,12 +131,29 @@ final class SessionViews {
 
     void change(Grants writer, Consumer<Draft> edit) {
         Pending changed = (pending != null ? pending : new Pending(seen())).plus(new Change(writer, edit));
+        releases.add(client.keep("this change of a view", BYTES_OF_A_CHANGE));
         pending = changed.result.equals(changed.base) ? null : changed;
     }
 
     Runnable savepoint() {
         Pending saved = pending;
-        return () -> pending = saved;
+        if (saved != null) {
+            long entries = (long) saved.changes.size()
+                    + saved.result.views().size()
+                    + saved.result.schemas().size();
+            releases.add(client.keep("another savepoint", Integer.BYTES * entries));
+        }
+        int charges = releases.size();
+        return () -> {
+            pending = saved;
+            releaseFrom(charges);
+        };
+    }
+
+    private void releaseFrom(int index) {
+        while (releases.size() > index) {
+            releases.removeLast().run();
+        }
     }
 
     boolean haveChanged() {
@@ -151,5 +177,6 @@ final class SessionViews {
 
     void endTransaction() {
         pending = null;
+        releaseFrom(0);
     }
 }

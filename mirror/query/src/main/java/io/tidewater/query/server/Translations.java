@@ -8,6 +8,7 @@ import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.HeapShare;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Catalog;
@@ -44,8 +45,7 @@ final class Translations {
     /** What a plan takes for each character of its texts. */
     private static final int BYTES_PER_CHARACTER = 16;
 
-    private static final long MAX_CHARACTERS =
-            Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_CHARACTER);
+    private static final long MAX_CHARACTERS = Math.min(8 << 20, HeapShare.TRANSLATIONS.bytes() / BYTES_PER_CHARACTER);
 
     /** Snapshots share one list and one set of attributes for as long as their schemas hold, so identity will do. */
     private record Schemas(List<TableSchema> tables, Attributes database, OwnObjects own) {

@@ -110,6 +110,11 @@ final class Rehearser implements Client, AutoCloseable {
     public void needMemory(long bytes) {}
 
     @Override
+    public Runnable keep(String what, long bytes) {
+        return () -> {};
+    }
+
+    @Override
     public void checkCancelled() {
         if (cancelled || isOver.getAsBoolean()) {
             throw new PgException(SqlState.QUERY_CANCELED, "the node's warm-up is over");

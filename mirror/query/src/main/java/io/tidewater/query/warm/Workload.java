@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.EvictingQueue;
 import io.tidewater.base.Environment;
+import io.tidewater.engine.QueryEngine;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
@@ -51,12 +52,13 @@ public final class Workload {
         }
         takenNanos = now;
         try {
-            Sample sample = Sample.of(client, sql, parameters, now - startNanos);
+            Sample sample = QueryEngine.work(
+                    client::checkCancelled, () -> Sample.of(client, sql, parameters, now - startNanos));
             if (sample.characters() <= MAX_CHARACTERS) {
                 add(new Form(client.user(), form), new Taken(sample, now));
             }
         } catch (PgException _) {
-            // A parameter that the query never read may be malformed.
+            // A parameter that the query never read may be malformed, or huge.
         }
     }
 

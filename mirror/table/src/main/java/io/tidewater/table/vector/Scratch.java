@@ -1,5 +1,6 @@
 package io.tidewater.table.vector;
 
+import io.tidewater.base.HeapShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,7 +22,7 @@ public final class Scratch implements AutoCloseable {
 
     private static final int FEWEST_BYTES_SHIFT = 11;
     private static final int MOST_BYTES_SHIFT = 22;
-    private static final long POOL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 256, 32 << 20);
+    private static final long POOL_BYTES = Math.min(HeapShare.SCRATCH_ARRAYS.bytes(), 32 << 20);
 
     private static final Pool<long[]> VALUES = new Pool<>(long[]::new, ROWS, Long.BYTES);
     private static final Pool<int[]> CODES = new Pool<>(int[]::new, ROWS, Integer.BYTES);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** SELECT of columns or of count(*). */
 final class SelectPlan implements StatementPlan {
     /** Its text may be twice as long, in a buffer that is copied as it grows. */
-    private static final int COPIES_OF_A_SENT_ROW = 5;
+    private static final int COPIES_OF_A_SENT_ROW = 3;
 
     private static final int MAX_OUTPUTS = 1664;
 

@@ -1,0 +1,32 @@
+package io.tidewater.base;
+
+/**
+ * How a query node divides its heap. The shares add up to less than the whole, and the rest is the collector's. Whatever
+ * else lasts, or grows with what clients ask, is counted in {@link MemoryAccount#CLIENTS}.
+ */
+public enum HeapShare {
+    /** Decoded columns, indexes and masks. It lends up to seven eighths to {@link #CLIENTS}. */
+    MEMORY_CACHE(40),
+    /** What {@link MemoryAccount#CLIENTS} may hold before the cache gives way. */
+    CLIENTS(15),
+    MAINTAINED_QUERIES(20),
+    TRANSLATIONS(5),
+    RESULT_CACHE(4),
+    ICEBERG_VERSIONS(3),
+    ICEBERG_FOOTERS(0.5),
+    REGULAR_EXPRESSIONS(1),
+    WATCHED_PARAMETERS(1),
+    SCRATCH_ARRAYS(0.4);
+
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    private final double percent;
+
+    HeapShare(double percent) {
+        this.percent = percent;
+    }
+
+    public long bytes() {
+        return (long) (HEAP_BYTES * percent / 100);
+    }
+}
