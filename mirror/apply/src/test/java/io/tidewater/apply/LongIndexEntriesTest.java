@@ -1,5 +1,6 @@
 package io.tidewater.apply;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
@@ -10,6 +11,7 @@ import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TargetFile;
@@ -17,15 +19,22 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index of long values must keep to its memory. So its pages are small once decoded, and it leaves out what cannot be. */
 class LongIndexEntriesTest {
@@ -41,7 +50,7 @@ class LongIndexEntriesTest {
                     new Column(3, "body", ColumnType.of(ColumnType.Kind.TEXT), true)),
             List.of(1));
 
-    private final TestMirror mirror = new TestMirror(LIMITS, Duration.ofMinutes(1));
+    private final TestMirror mirror = new TestMirror(LIMITS, Duration.ofMinutes(1), 3);
     private long nextId;
 
     @BeforeEach
@@ -109,21 +118,64 @@ class LongIndexEntriesTest {
         assertThat(mirror.worker.report().problems()).isEmpty();
     }
 
+    @Test
+    void aFileWhoseDefaultIsTooLongToSpellOutIsLeftToScans() {
+        insert(5000, 1);
+        var terms = new Column(
+                4,
+                "terms",
+                ColumnType.of(ColumnType.Kind.TEXT),
+                true,
+                Optional.of(new Value.OfBytes("x".repeat(4000).getBytes(UTF_8))));
+        mirror.batches.define(List.of(new TableSchema(
+                1,
+                2,
+                "public",
+                "docs",
+                Stream.concat(DOCS.columns().stream(), Stream.of(terms)).toList(),
+                List.of(1))));
+        mirror.round();
+
+        TableIndex index = ask(IndexRequest.create(1, 4, List.of()));
+
+        assertThat(index.uncovered(mirror.state().table(1))).hasSize(1);
+        assertThat(mirror.worker.report().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longValuesThatRepeatAreWeighedAsEachPageStoresThem(boolean queriesReadThem) {
+        List<String> forms = IntStream.range(0, 5)
+                .mapToObj(seed -> new BigInteger(16_000, new Random(seed)).toString(16))
+                .toList();
+        insert(5000, id -> forms.get((int) id % forms.size()));
+
+        TableIndex index = ask(IndexRequest.want(1, 2, queriesReadThem ? List.of(3) : List.of()));
+
+        assertThat(index.definition().heldColumnIds()).containsExactly(1, 2);
+    }
+
     private TableIndex build() {
-        IndexRequests.send(mirror.clock, mirror.objects, IndexRequest.create(1, 2, List.of(3)));
+        return ask(IndexRequest.create(1, 2, List.of(3)));
+    }
+
+    private TableIndex ask(IndexRequest request) {
+        IndexRequests.send(mirror.clock, mirror.objects, request);
         mirror.round();
         return mirror.state().table(1).indexes().firstEntry().getValue();
     }
 
     private void insert(int rows, int length) {
+        insert(rows, id -> id + "x".repeat(length));
+    }
+
+    private void insert(int rows, LongFunction<String> body) {
         long[] ids = LongStream.range(nextId, nextId + rows).toArray();
         nextId += rows;
         RowBlock block = RowBlock.of(
                 LongVector.of(ids),
                 LongVector.of(LongStream.of(ids).map(id -> id * 7919 % 101).toArray()),
-                BytesVector.of(LongStream.of(ids)
-                        .mapToObj(id -> id + "x".repeat(length))
-                        .toArray(String[]::new)));
+                BytesVector.of(LongStream.of(ids).mapToObj(body).toArray(String[]::new)));
         int[] inserts = new int[rows];
         Arrays.fill(inserts, Operation.INSERT.ordinal());
         mirror.batches.publish(List.of(), List.of(mirror.batches.changes(DOCS, block, inserts)));

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
+import java.util.stream.IntStream;
 
 /** What the passes over an index's entries share. */
 final class Entries {
@@ -30,6 +31,19 @@ final class Entries {
                 .mapToLong(column -> (long) Long.BYTES * column.size()
                         + (column instanceof BytesVector strings ? strings.valueBytes(0, strings.size()) : 0))
                 .sum();
+    }
+
+    /** Each row that is not NULL counts, even if it shares its value. */
+    static long stringBytes(ColumnVector column) {
+        if (!(column instanceof BytesVector strings)) {
+            return 0;
+        }
+        return strings.nulls() == null
+                ? strings.valueBytes(0, strings.size())
+                : IntStream.range(0, strings.size())
+                        .filter(row -> !strings.isNull(row))
+                        .mapToLong(strings::length)
+                        .sum();
     }
 
     /** Builds run on the virtual threads that the committer's requests need too, and nothing preempts those. */

@@ -29,7 +29,7 @@ record IndexBudget(double factor) {
                         .sum();
     }
 
-    /** The index to drop if they take too much. */
+    /** The index to drop if they take too much. One that does so alone goes first, since dropping others cannot help. */
     Optional<PlacedIndex> excess(MirrorState state) {
         long taken = chosen(state)
                 .filter(placed -> placed.successors().findAny().isEmpty())
@@ -38,9 +38,13 @@ record IndexBudget(double factor) {
         return taken == 0 || taken <= SLACK * bytes(state)
                 ? Optional.empty()
                 : chosen(state)
-                        .min(Comparator.comparing((PlacedIndex placed) ->
-                                        placed.definition().origin() == Origin.POLICY)
+                        .min(Comparator.comparing((PlacedIndex placed) -> !overruns(state, placed))
+                                .thenComparing(placed -> placed.definition().origin() == Origin.POLICY)
                                 .thenComparingLong(placed -> placed.definition().usedMillis()));
+    }
+
+    boolean overruns(MirrorState state, PlacedIndex placed) {
+        return placed.liveBytes() > SLACK * bytes(state);
     }
 
     private long bytes(MirrorState state) {

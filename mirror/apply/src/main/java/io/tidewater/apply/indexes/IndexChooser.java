@@ -42,10 +42,15 @@ public final class IndexChooser {
     /** How long a policy waits once its index has not fitted the budget. */
     private static final Duration POLICY_PAUSE = Duration.ofHours(1);
 
+    private static final Duration OVERRUN_KEPT = Duration.ofDays(1);
+
     /** A smaller table is one page of an index anyway. */
     private static final int LEAST_POLICY_ROWS = 256;
 
     private record Subject(int tableId, int columnId) {}
+
+    /** An index with so many columns has proved larger than the whole budget, whatever its estimate. */
+    private record Overrun(int columns, long untilMillis) {}
 
     private record Policies(Attributes database, List<TableSchema> tables, List<IndexRequest> wants) {}
 
@@ -55,10 +60,11 @@ public final class IndexChooser {
     private final IndexDesigner designer;
     private final long startMillis;
 
-    /** Until when, by the log's clock. A new committer forgets both. */
+    /** Until when, by the log's clock. A new committer forgets these. */
     private final Map<Subject, Long> ordersKept = new HashMap<>();
 
     private final Map<Subject, Long> policiesPaused = new HashMap<>();
+    private final Map<Subject, Overrun> overruns = new HashMap<>();
 
     /** By table, its rows when its indexes were last judged. */
     private final Map<Integer, Long> judgedRows = new HashMap<>();
@@ -77,6 +83,7 @@ public final class IndexChooser {
     public void step() {
         ordersKept.values().removeIf(until -> until <= committer.clockMillis());
         policiesPaused.values().removeIf(until -> until <= committer.clockMillis());
+        overruns.values().removeIf(overrun -> overrun.untilMillis <= committer.clockMillis());
         takeUpRequests();
         followPolicies();
         dropOutgrown();
@@ -88,8 +95,20 @@ public final class IndexChooser {
         budget.excess(committer.state()).ifPresent(excess -> {
             var subject = new Subject(excess.table().id(), excess.definition().columnId());
             policiesPaused.put(subject, committer.clockMillis() + POLICY_PAUSE.toMillis());
+            if (budget.overruns(committer.state(), excess)) {
+                overruns.put(
+                        subject,
+                        new Overrun(
+                                excess.definition().heldColumnIds().size(),
+                                committer.clockMillis() + OVERRUN_KEPT.toMillis()));
+            }
             drop(excess);
         });
+    }
+
+    private int mostColumns(IndexRequest request) {
+        Overrun last = overruns.get(new Subject(request.tableId(), request.columnId()));
+        return last == null ? Integer.MAX_VALUE : last.columns - 1;
     }
 
     private void takeUpRequests() {
@@ -115,7 +134,12 @@ public final class IndexChooser {
         long clock = committer.clockMillis();
         switch (request.kind()) {
             case WANT -> {
-                designer.design(state, belowMemberships(state, request), Origin.QUERIES, mayReorder(table, subject))
+                designer.design(
+                                state,
+                                belowMemberships(state, request),
+                                Origin.QUERIES,
+                                mayReorder(table, subject),
+                                mostColumns(request))
                         .ifPresent(index -> define(table, index));
                 if (request.orderColumnId().isPresent()) {
                     ordersKept.putIfAbsent(subject, clock + ORDER_KEPT.toMillis());
@@ -184,7 +208,7 @@ public final class IndexChooser {
                 .filter(it -> isDue(state, it))
                 .limit(POLICIES_AT_ONCE)
                 .toList()) {
-            designer.design(state, withoutMemberships(state, want), Origin.POLICY, false)
+            designer.design(state, withoutMemberships(state, want), Origin.POLICY, false, mostColumns(want))
                     .ifPresentOrElse(
                             index -> define(state.table(want.tableId()), index),
                             () -> policiesPaused.put(

@@ -27,7 +27,8 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
      *
      * @param mayReorder whether the request's order is reason enough to replace an index
      */
-    Optional<IndexDefinition> design(MirrorState state, IndexRequest request, Origin origin, boolean mayReorder) {
+    Optional<IndexDefinition> design(
+            MirrorState state, IndexRequest request, Origin origin, boolean mayReorder, int mostColumns) {
         TableState table = state.table(request.tableId());
         TableSchema schema = table.schema();
         Column column = schema.column(request.columnId()).orElseThrow();
@@ -94,7 +95,7 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
                         && (!forPolicy || other.definition().origin() == Origin.POLICY));
         return choices.stream()
                 .map(columns -> held(schema, column.id(), columns))
-                .filter(held -> sample.estimatedBytes(held) <= room)
+                .filter(held -> held.size() <= mostColumns && sample.estimatedBytes(held) <= room)
                 .findFirst()
                 .map(held -> new IndexDefinition(
                         0,

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -182,6 +183,11 @@ public final class IndexRunWriter {
     }
 
     private Stream<ReadGroup> read(List<Loads.Share> load, int threads, Set<Long> refused) {
+        // The shares are only estimates. One that proves far too low must cost files their place in the index, not the
+        // node its life.
+        long expected = load.stream().mapToLong(Loads.Share::bytes).sum();
+        var room = new AtomicLong(
+                2 * expected + bench.limits().sortedBytes() + 2 * bench.limits().indexedGroupBytes());
         List<GroupReader> readers = bench.request(load, share -> new GroupReader(bench, vectors, share.file()));
         return bench
                 .computeAside(IntStream.range(0, load.size()).boxed().toList(), threads, i -> {
@@ -193,7 +199,10 @@ public final class IndexRunWriter {
                                 if (entries.size() > 0) {
                                     groups.add(new ReadGroup(entries, group.stats(indexed)));
                                 }
-                                return !Entries.anyIsTooLong(entries);
+                                long keyBytes = Entries.stringBytes(entries.column(held.indexOf(indexed)));
+                                return room.addAndGet(-entries.retainedBytes() - keyBytes) >= 0
+                                        && keyBytes <= bench.limits().indexedGroupBytes()
+                                        && !Entries.anyIsTooLong(entries);
                             });
                     if (!whole) {
                         refused.add(share.file().id());

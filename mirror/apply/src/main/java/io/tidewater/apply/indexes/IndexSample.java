@@ -12,6 +12,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one row group of a table's largest file says about an index that is yet to be built. */
 record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, long mostBytes) {
@@ -46,6 +48,10 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
 
     /** Each page has its own dictionaries. */
     private static final double SMALL_PAGES_FACTOR = 1.25;
+    /** That factor does for values up to this length. */
+    private static final int SHORT_BYTES = 64;
+
+    private static final int SMALL_PAGE_BYTES = 64 << 10;
 
     /** The table has at least one file. */
     static IndexSample take(Workbench bench, TableState table, Column column) {
@@ -87,20 +93,24 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
     }
 
     boolean isNarrow(Column column) {
-        return isWithin(column, (long) NARROW_BYTES * group().rows());
+        long most = (long) NARROW_BYTES * group().rows();
+        return column.type().isLong()
+                || (isWithin(column, most) && Entries.stringBytes(group().read(source, column)) <= most);
     }
 
     long estimatedBytes(Collection<Integer> heldColumnIds) {
-        double stored = heldColumnIds.stream()
-                .map(group()::chunk)
-                .filter(Objects::nonNull)
-                .mapToDouble(this::sortedBytes)
+        double stored = table.schema().columns().stream()
+                .filter(column -> heldColumnIds.contains(column.id()))
+                .mapToDouble(column -> Math.max(sortedBytes(group().chunk(column.id())), repeatedBytes(column)))
                 .sum();
         return (long) (table.liveRows() * (stored / group().rows() + POINTER_BYTES));
     }
 
     /** In any order, numbers take no more bits than their range has, and strings about what they do now. */
-    private double sortedBytes(ColumnChunk chunk) {
+    private double sortedBytes(@Nullable ColumnChunk chunk) {
+        if (chunk == null) {
+            return 0;
+        }
         ColumnStats stats = chunk.stats();
         if (stats.min() instanceof Value.OfLong(long min) && stats.max() instanceof Value.OfLong(long max)) {
             double values = (double) group().rows() - stats.nullCount();
@@ -108,6 +118,22 @@ record IndexSample(TableState table, List<RowGroup> groups, ByteSource source, l
             return Math.clamp(packed, chunk.length(), chunk.length() + DISORDER_BYTES * values);
         }
         return SMALL_PAGES_FACTOR * chunk.length();
+    }
+
+    /** Long values that a file stores once, or has as its default, are stored again in each small page. */
+    private double repeatedBytes(Column column) {
+        if (column.type().isLong() || !isWithin(column, mostBytes)) {
+            return 0;
+        }
+        var values = (BytesVector) group().read(source, column);
+        double flat = Entries.stringBytes(values);
+        if (flat <= (double) SHORT_BYTES * values.size()) {
+            return 0;
+        }
+        double distinct = values.offsets()[values.entryCount()];
+        ColumnChunk chunk = group().chunk(column.id());
+        double compression = chunk == null ? 1 : Math.min(1, chunk.length() / distinct);
+        return compression * Math.min(flat, distinct * flat / SMALL_PAGE_BYTES);
     }
 
     private boolean isWithin(Column column, long bytes) {

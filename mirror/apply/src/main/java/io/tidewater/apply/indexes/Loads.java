@@ -7,6 +7,7 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TargetFile;
 import java.util.ArrayList;
@@ -31,9 +32,11 @@ final class Loads {
     private final Limits limits;
     private final long rowBytes;
     private final int copiesOfStrings;
+    private final Column indexed;
 
     Loads(Limits limits, TableSchema table, IndexDefinition index) {
         this.limits = limits;
+        indexed = table.column(index.columnId()).orElseThrow();
         List<Column> held = index.heldColumns(table);
         rowBytes = BYTES_PER_ENTRY + (long) Long.BYTES * held.size();
         copiesOfStrings = held.stream()
@@ -50,7 +53,9 @@ final class Loads {
 
     /** Whether one row group may take much of a load. */
     boolean isHeavy(TargetFile file) {
-        return copiesOfStrings > 0 && file.file().groupBytes() > limits.lightGroupBytes();
+        return copiesOfStrings > 0
+                && file.file().groupBytes() + defaultBytes(file.file()) / fullGroups(file.file())
+                        > limits.lightGroupBytes();
     }
 
     /** Neighbours that make one load together, or single files that make more. */
@@ -94,7 +99,16 @@ final class Loads {
     private long wholeBytes(DataFile file, int groups) {
         long numbers = (long) Long.BYTES * file.columns().size() * file.rows();
         long strings = Math.clamp((long) groups * file.groupBytes() - numbers, 0, groups * limits.indexedGroupBytes());
-        return rowBytes * file.rows() + copiesOfStrings * strings;
+        return rowBytes * file.rows()
+                + copiesOfStrings * strings
+                + Math.min(defaultBytes(file), groups * limits.indexedGroupBytes());
+    }
+
+    /** A file from before the column stores none of its values, but each row's key spells the default out. */
+    private long defaultBytes(DataFile file) {
+        return !file.has(indexed) && indexed.initialDefault().orElse(null) instanceof Value.OfBytes(byte[] bytes)
+                ? (long) bytes.length * file.rows()
+                : 0;
     }
 
     private static int fullGroups(DataFile file) {
