@@ -328,7 +328,7 @@ public final class CompanionSession implements AutoCloseable {
             checkSize.run();
             return result;
         } finally {
-            workspace.link().checkWith(() -> {});
+            workspace.link().stopChecking();
         }
     }
 

@@ -213,7 +213,7 @@ final class Lease {
                 try {
                     link.run("SET CONSTRAINTS ALL IMMEDIATE");
                 } finally {
-                    link.checkWith(() -> {});
+                    link.stopChecking();
                 }
             });
         }

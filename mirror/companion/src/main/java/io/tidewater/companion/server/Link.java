@@ -43,13 +43,17 @@ public final class Link implements AutoCloseable {
     private static final Duration CANCEL_INTERVAL = Duration.ofMillis(250);
 
     private static final int MAX_CANCELS = 40;
+    private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
+    /** For the statements that no client can cancel, such as a rollback. */
+    private static final Duration OWN_PATIENCE = Duration.ofMinutes(2);
+
     private static final int COPY_BYTES = 64 << 10;
 
     private final ServerProcess server;
     private final Selector selector;
     private final Wire wire;
     private @Nullable ScanPort port;
-    private Runnable check;
+    private @Nullable Runnable check;
     private byte[] cancelKey = new byte[0];
     private boolean closed;
 
@@ -92,6 +96,11 @@ public final class Link implements AutoCloseable {
     /** @param wanted is called often during each wait. What it throws cancels the statement. */
     public void checkWith(Runnable wanted) {
         check = wanted;
+    }
+
+    /** From now on a statement has a deadline instead. */
+    public void stopChecking() {
+        check = null;
     }
 
     /** Lets statements read the mirror. */
@@ -212,6 +221,7 @@ public final class Link implements AutoCloseable {
     private final class Exchange {
         final Reply.Reader reader;
         final @Nullable InputStream input;
+        final Stopwatch sinceStart = Stopwatch.createStarted();
         final Stopwatch sinceNudge = Stopwatch.createStarted();
         boolean copying;
         int cancels;
@@ -249,7 +259,11 @@ public final class Link implements AutoCloseable {
                     busy = true;
                     take(message);
                 }
-                unlessAbandoned(check);
+                if (check != null) {
+                    unlessAbandoned(check);
+                } else if (sinceStart.elapsed().compareTo(OWN_PATIENCE) > 0) {
+                    throw new IOException("The companion does not answer");
+                }
                 nudge();
                 if (!busy) {
                     selector.select(_ -> {}, CHECK_MILLIS);
@@ -317,7 +331,9 @@ public final class Link implements AutoCloseable {
                 });
                 for (int waits = 1; !request.flush() || request.poll() == null; waits++) {
                     Environment.SYSTEM.sleep(Duration.ofMillis(1));
-                    if (waits % 1000 == 0) {
+                    if (waits > CANCEL_PATIENCE.toMillis()) {
+                        throw new IOException("The companion takes no cancel request");
+                    } else if (waits % 1000 == 0) {
                         server.wake();
                     }
                 }

@@ -108,7 +108,7 @@ public final class Server implements AutoCloseable {
             check.run();
         }
         try (Link admin = administer("postgres", check)) {
-            admin.checkWith(() -> {});
+            admin.stopChecking();
             return step.apply(admin);
         } finally {
             lock.unlock();

@@ -71,7 +71,7 @@ public final class Workspace implements AutoCloseable {
         }
         try (Link declarer = key.server().connect(database, Server.DECLARER, check)) {
             // Cancelling a step would leave its outcome unknown.
-            declarer.checkWith(() -> {});
+            declarer.stopChecking();
             declarer.run(
                     "SET search_path = pg_catalog; SET check_function_bodies = off; SET lock_timeout = '1s'; SET TimeZone = 'UTC'");
             changed.forEach(name -> retire(name, declarer));

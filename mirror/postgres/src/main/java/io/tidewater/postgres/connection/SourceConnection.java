@@ -3,6 +3,7 @@ package io.tidewater.postgres.connection;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.tidewater.base.Environment;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -123,6 +124,15 @@ public final class SourceConnection implements AutoCloseable {
             connection.setNetworkTimeout(Runnable::run, Math.toIntExact(patience.toMillis()));
         } catch (SQLException e) {
             throw new DatabaseException(e);
+        }
+    }
+
+    /** Has each call without such a limit watched. */
+    void watchSilence(Duration period, WatchedSockets.Watch watch) throws SQLException {
+        try {
+            WatchedSockets.watch(DriverSocket.of(connection).getSocket(), period, watch);
+        } catch (IOException e) {
+            throw DriverSocket.lost(e);
         }
     }
 

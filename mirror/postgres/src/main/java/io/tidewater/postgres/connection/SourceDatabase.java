@@ -118,6 +118,7 @@ public record SourceDatabase(
         var properties = new Properties();
         // The driver remembers for so long which hosts failed, unless no other is left.
         properties.putAll(Map.of("ApplicationName", "tidewater", "tcpKeepAlive", "true", "hostRecheckSeconds", "600"));
+        properties.setProperty("socketFactory", WatchedSockets.class.getName());
         properties.putAll(driverOptions);
         int patience = Integer.parseInt(properties.getProperty("socketTimeout", "0"));
         // A frozen host accepts connections, and would keep the driver from ever trying the next.
@@ -130,8 +131,11 @@ public record SourceDatabase(
                 link.run(settings);
                 server.ifPresent(expected -> requireRun(link, expected));
                 Ownership.require(link);
+                if (patience == 0) {
+                    BackendWatch.start(this, link);
+                }
                 link.limitSilence(Duration.ofSeconds(patience));
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | SQLException e) {
                 link.close();
                 throw e;
             }
