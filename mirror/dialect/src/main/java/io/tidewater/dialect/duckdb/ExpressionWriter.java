@@ -315,7 +315,7 @@ final class ExpressionWriter {
         String query = "("
                 + plans.subquery(
                         subquery.form() == Expr.Subquery.Form.EXISTS
-                                ? Rounds.forExists(subquery.query())
+                                ? plans.forExists(subquery.query())
                                 : subquery.query())
                 + ")";
         return switch (subquery.form()) {

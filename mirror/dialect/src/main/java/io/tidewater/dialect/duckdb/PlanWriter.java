@@ -180,16 +180,23 @@ public final class PlanWriter {
         return left + " " + join.type() + " JOIN " + right + " ON " + (on.isEmpty() ? "true" : on);
     }
 
+    Plan.Select forExists(Plan.Select query) {
+        return Rounds.forExists(query, outerValues.isWithinCorrelated());
+    }
+
     String query(Plan plan) {
         return switch (plan) {
             case Plan.Select select ->
                 Rounds.recursionOf(select)
                         .filter(_ -> !outerValues.isWithinCorrelated() && commonTables.canRunInRounds(select))
                         .flatMap(recursion -> stopping(select, recursion))
-                        .orElseGet(() -> select(Partitions.keptApart(
-                                commonTables.isInCopy()
-                                        ? Ties.broken(Arms.placed(select, true, arms), arms)
-                                        : Arms.inTurn(select, outerValues.isWithinCorrelated(), arms))));
+                        .orElseGet(() -> {
+                            Rounds.refuseEndless(select, outerValues.isWithinCorrelated());
+                            return select(Partitions.keptApart(
+                                    commonTables.isInCopy()
+                                            ? Ties.broken(Arms.placed(select, true, arms), arms)
+                                            : Arms.inTurn(select, outerValues.isWithinCorrelated(), arms)));
+                        });
             case Plan.Grouping grouping ->
                 commonTables.deeper(grouping, outerValues.isWithinCorrelated(), () -> {
                     Plan.Grouping inTurn = Arms.inTurn(grouping, arms);

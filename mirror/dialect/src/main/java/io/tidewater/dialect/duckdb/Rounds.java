@@ -8,6 +8,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +50,27 @@ final class Rounds {
                 && !waitsForSubquery(query.arrangement());
     }
 
+    /**
+     * For a query that is written as any other. The engine would compute all of a recursion without an end before it, where
+     * PostgreSQL, and so the companion, computes only what the limit needs.
+     */
+    static void refuseEndless(Plan.Select query, boolean withinCorrelated) {
+        Plan.Arrangement cut = query.arrangement();
+        if (cut.limit().isNull()) {
+            return;
+        }
+        Plan.Select uncut = query.arranged(cut.uncut());
+        if (sources(uncut, true)
+                .filter(table -> ((Plan.Combination) table.plan()).all() && hasNoBound(table))
+                .anyMatch(table -> withinCorrelated
+                        || query.isCorrelated()
+                        || table.references() > 2
+                        || sources(uncut, waitsForSubquery(cut)).anyMatch(table::equals))) {
+            throw PgException.unsupported("stopping a recursive query without an end in this place")
+                    .withHint("Give the recursion a bound.");
+        }
+    }
+
     /** Whether the step makes its rows from each of the recursion's alone. */
     static boolean streams(Plan step, CommonTable recursion) {
         return sources(step, true).anyMatch(recursion::equals);
@@ -64,13 +86,17 @@ final class Rounds {
     }
 
     /** The query of an EXISTS, with the limit that this implies if it matters. */
-    static Plan.Select forExists(Plan.Select query) {
+    static Plan.Select forExists(Plan.Select query, boolean withinCorrelated) {
         if (!query.arrangement().equals(Plan.Arrangement.NONE)) {
             return query;
         }
         Plan.Select first = query.arranged(new Plan.Arrangement(
                 List.of(), List.of(), new Expr.Constant(1L, SqlType.INT8), Plan.Arrangement.NONE.offset()));
-        return recursionOf(first).isPresent() && !query.isCorrelated() ? first : query;
+        if (recursionOf(first).isPresent() && !query.isCorrelated()) {
+            return first;
+        }
+        refuseEndless(first, withinCorrelated);
+        return query;
     }
 
     /** @param joined whether the rows go on to a join or a subquery */

@@ -72,6 +72,22 @@ class CompanionTest {
         return () -> assertThat(failure(connection, "DISCARD ALL")).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT i FROM r WHERE i > n LIMIT 1) FROM numbers WHERE n = 2",
+                "SELECT n FROM numbers WHERE n = 3 AND EXISTS (SELECT FROM r WHERE i > n)",
+                "SELECT i FROM numbers, LATERAL (SELECT i FROM r WHERE i > n LIMIT 1) next WHERE n = 2",
+                "SELECT (SELECT i FROM r LIMIT 1) + (SELECT i FROM r OFFSET 1 LIMIT 1)"
+            })
+    void itStopsTheEndlessRecursionsThatTheEngineCannot(String query) throws SQLException {
+        try (Connection connection = server.connect()) {
+            rows(connection, "SET statement_timeout = '60s'");
+            assertThat(rows(connection, "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) " + query))
+                    .containsExactly("3");
+        }
+    }
+
     @Test
     void explainNamesTheRouteAndWhatTheMirrorIsAskedFor() throws SQLException {
         try (Connection connection = server.connect()) {

@@ -171,10 +171,12 @@ class SessionStepsTest {
     }
 
     @Test
-    @KnownBug(value = "A LIMIT within a correlated subquery does not stop a recursion", failsWith = "57014")
-    void aLimitStopsARecursionWithinACorrelatedSubquery() throws SQLException {
+    @KnownBug(
+            value = "A LIMIT within a correlated subquery does not stop a recursion that has a condition",
+            failsWith = "57014")
+    void aLimitWithinACorrelatedSubqueryStopsARecursionWhoseConditionAlwaysHolds() throws SQLException {
         assertThat(play("""
-                SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r)
+                SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i > 0)
                 SELECT (SELECT i FROM r WHERE i > n LIMIT 1) FROM numbers ORDER BY n""").getLast()).isEqualTo("[2, 3, 4]");
     }
 
