@@ -61,7 +61,10 @@ public final class SpooledRows implements Result.Rows {
                 } else {
                     row.needBeside(length);
                     byte[] cell = length > shortCell.length ? new byte[length] : shortCell;
-                    in.readFully(cell, 0, length);
+                    // The file's stream would hold on to an array that it was given whole.
+                    for (int at = 0; at < length; at += shortCell.length) {
+                        in.readFully(cell, at, Math.min(shortCell.length, length - at));
+                    }
                     write(field, cell, length, row);
                 }
             }

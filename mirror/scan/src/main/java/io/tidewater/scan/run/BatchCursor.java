@@ -1,6 +1,7 @@
 package io.tidewater.scan.run;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.column.DecodedColumn;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Cuts hits into batches. Only here are the output columns read, and only for the rows that survived. */
 final class BatchCursor implements Scan.Cursor {
     private static final int MAX_HITS_AHEAD = 16;
+    private static final int LARGE_BYTES = 1 << 20;
 
     /** @param group absent if the hit has a copy of its rows */
     private record Found(@Nullable Group group, Hit hit) {}
@@ -39,6 +41,7 @@ final class BatchCursor implements Scan.Cursor {
     private final Deque<Found> ahead = new ArrayDeque<>();
 
     private final AtomicLong passBytes;
+    private long columnBytes;
     private long heldBytes;
     private long coldHits;
     private final @Nullable List<VectorBuffer> buffers;
@@ -78,6 +81,17 @@ final class BatchCursor implements Scan.Cursor {
         int count = output.isEmpty() ? most : selection.rowsFrom(nextRow, rows);
         nextRow = rows[count - 1] + 1;
         rowsLeft -= count;
+        if (buffers != null || columnBytes < LARGE_BYTES) {
+            return take(count);
+        }
+        // Its reader can count the copy only once that has been made.
+        return Work.briefly(() -> {
+            Work.charge(columnBytes * count / selection.size());
+            return take(count);
+        });
+    }
+
+    private Batch take(int count) {
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
         for (int i = 0; i < columns.size(); i++) {
             vectors.add(
@@ -123,10 +137,11 @@ final class BatchCursor implements Scan.Cursor {
 
     /** Its reader holds a batch, which may be a copy of all that. */
     private void noteHeld() {
-        long now = 0;
+        columnBytes = 0;
         for (DecodedColumn column : columns) {
-            now += 2 * column.retainedBytes();
+            columnBytes += column.retainedBytes();
         }
+        long now = 2 * columnBytes;
         for (Found found : ahead) {
             now += found.group != null && found.group.isPassing()
                     ? found.group.part().file().groupBytes()
