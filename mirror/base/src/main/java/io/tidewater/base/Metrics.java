@@ -12,10 +12,12 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -29,6 +31,8 @@ public final class Metrics {
 
     /** Timers are published only as the two figures that {@link #timer} names. */
     private final MeterRegistry timers;
+
+    private final Map<String, RepeatedJob> jobs = new ConcurrentSkipListMap<>();
 
     public Metrics(Environment environment) {
         registry.add(new SimpleMeterRegistry());
@@ -79,6 +83,17 @@ public final class Metrics {
     /** The same for a figure that is left out while its owner is absent, as a leader's are on a standby. */
     public <T> void watch(String name, Supplier<Optional<T>> owner, ToDoubleFunction<T> figure) {
         watch(name, () -> owner.get().map(figure::applyAsDouble).orElse(Double.NaN));
+    }
+
+    /** Reported as {@code NAME_age_seconds}, the time since its last success. */
+    public void watch(String name, RepeatedJob job) {
+        jobs.put(name, job);
+        watch(name + "_age_seconds", job::secondsSinceSuccess);
+    }
+
+    /** A sentence for each watched job that keeps failing. */
+    public List<String> failingJobs() {
+        return jobs.values().stream().flatMap(job -> job.problem().stream()).toList();
     }
 
     /** A figure that is left out reads as NaN there. */

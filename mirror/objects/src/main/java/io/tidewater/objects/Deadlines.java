@@ -1,5 +1,6 @@
 package io.tidewater.objects;
 
+import io.tidewater.base.Threads;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,8 +32,7 @@ final class Deadlines implements SdkHttpClient {
     private final long stallTicks;
     private final long allowanceTicks;
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("store-deadlines").daemon().factory());
+    private final ScheduledExecutorService clock = Threads.scheduler("store-deadlines", 1);
     private final AtomicLong now = new AtomicLong();
 
     /**

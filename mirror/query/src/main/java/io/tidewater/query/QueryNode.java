@@ -1,9 +1,11 @@
 package io.tidewater.query;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.MemoryAccount;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
@@ -41,7 +43,6 @@ import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Follows the mirror in the store, and answers SQL about it over the PostgreSQL protocol. */
 public final class QueryNode implements Node {
@@ -49,6 +50,7 @@ public final class QueryNode implements Node {
     private static final Duration STANDING_AGE = Duration.ofMillis(20);
 
     private final ClusterConfig config;
+    private final Metrics metrics;
     private final PeerPort peerPort;
     private final LinkedPeers peers;
     private final MirrorFollower mirror;
@@ -68,6 +70,7 @@ public final class QueryNode implements Node {
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the node closes.
     private QueryNode(NodeContext context, ObjectStore store) {
         config = context.config();
+        metrics = context.metrics();
         peerPort = new PeerPort(context);
         peers = new LinkedPeers(context, peerPort);
         mirror = MirrorFollower.start(context, store, peerPort);
@@ -91,13 +94,14 @@ public final class QueryNode implements Node {
                 context.environment(),
                 context.get(Settings.QUERY_ACCESS_TIMEOUT),
                 context.get(Settings.QUERY_SOURCE_ACCESS_TIMEOUT));
+        context.metrics().watch("users_read", users.reading());
         backend = new QueryBackend(context, mirror, engine, shapes, users, peers, status);
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port())
                         .withTls(Tls.forUsers(context))
                         .withMaxConnections(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)))
                         .withThreads(QueryBackend.sessionThreads())
-                        .withStrayCancels(new CancelRelay(context)::pass),
+                        .withStrayCancels(new CancelRelay(context, peers)::pass),
                 backend);
         backend.activity().answerPeers(peerPort);
         CancelRelay.receive(peerPort, server);
@@ -163,7 +167,8 @@ public final class QueryNode implements Node {
 
     private NodeReport ownReport() {
         NodeReport report = DescriptionWait.report(config, mirror);
-        List<String> problems = Stream.concat(report.problems().stream(), shapes.problems().stream())
+        List<String> problems = Streams.concat(
+                        report.problems().stream(), shapes.problems().stream(), metrics.failingJobs().stream())
                 .toList();
         return new NodeReport(
                 report.serving() && users.hasLooked() && !warmUp.holdsClientsBack(), report.leader(), problems);

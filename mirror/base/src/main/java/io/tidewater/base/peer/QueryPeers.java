@@ -20,6 +20,11 @@ public interface QueryPeers {
     /** By name, whatever their health, with those that this node's file does not list. It is one list until it changes. */
     List<QueryPeer> connected();
 
+    /** All that this node's file lists or that it has learnt of since, whether they answer or not. */
+    default List<PeerAddress> known() {
+        return List.of();
+    }
+
     /** Those that are worth giving work now. */
     default List<QueryPeer> serving() {
         return connected().stream().filter(QueryPeer::takesWork).toList();

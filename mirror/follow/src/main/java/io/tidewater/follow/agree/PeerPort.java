@@ -4,6 +4,7 @@ import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.peer.PeerAddress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -40,9 +41,13 @@ public final class PeerPort implements AutoCloseable {
 
     /** For a short exchange with another node's {@link Service}. Each wait on it fails after a second. */
     public static Socket connect(NodeSpec peer, SSLContext tls) throws IOException {
+        return connect(PeerAddress.of(peer), tls);
+    }
+
+    public static Socket connect(PeerAddress peer, SSLContext tls) throws IOException {
         Socket socket = tls.getSocketFactory().createSocket();
         try {
-            socket.connect(new InetSocketAddress(peer.host(), peer.peerPort()), PATIENCE_MILLIS);
+            socket.connect(new InetSocketAddress(peer.host(), peer.port()), PATIENCE_MILLIS);
             socket.setSoTimeout(PATIENCE_MILLIS);
             return socket;
         } catch (IOException e) {

@@ -2,8 +2,8 @@ package io.tidewater.follow.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.base.peer.PeerAddress;
 import io.tidewater.base.peer.Standing;
-import io.tidewater.follow.call.Introduction.Address;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -34,7 +34,7 @@ final class CallingEnd implements AutoCloseable {
     private final Map<Long, CompletableFuture<byte[]>> unanswered = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
-    CallingEnd(Address to, SSLContext tls, Introduction own) throws IOException {
+    CallingEnd(PeerAddress to, SSLContext tls, Introduction own) throws IOException {
         try {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);

@@ -1,8 +1,8 @@
 package io.tidewater.follow.call;
 
 import io.tidewater.base.Json;
-import io.tidewater.base.NodeSpec;
 import io.tidewater.base.peer.CallKind.Traffic;
+import io.tidewater.base.peer.PeerAddress;
 import io.tidewater.base.peer.Standing;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -14,14 +14,7 @@ import java.util.List;
  *
  * @param others the peers that it is connected to. A node's file need not list those that were added after it started.
  */
-record Introduction(Address self, Traffic traffic, Standing standing, List<Address> others) {
-    /** @param port the peer port */
-    record Address(String name, String host, int port) {
-        static Address of(NodeSpec node) {
-            return new Address(node.name(), node.host(), node.peerPort());
-        }
-    }
-
+record Introduction(PeerAddress self, Traffic traffic, Standing standing, List<PeerAddress> others) {
     static Introduction read(DataInputStream in) throws IOException {
         Frame frame = Frame.read(in);
         if (frame.type() != Frame.Type.INTRODUCTION) {

@@ -10,11 +10,11 @@ import io.tidewater.base.Threads;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.CallKind.Traffic;
 import io.tidewater.base.peer.IncomingCall;
+import io.tidewater.base.peer.PeerAddress;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.follow.agree.PeerPort;
-import io.tidewater.follow.call.Introduction.Address;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -58,7 +58,7 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(40).toNanos();
     private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
-    private final Address self;
+    private final PeerAddress self;
     private final SSLContext tls;
     private final Environment environment;
     private final Map<String, Dialler> diallers = new ConcurrentSkipListMap<>();
@@ -70,15 +70,15 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     private volatile long patienceNanos = MOST_PATIENCE_NANOS;
     private volatile boolean closed;
 
-    private record Caller(Address address, Traffic traffic) {}
+    private record Caller(PeerAddress address, Traffic traffic) {}
 
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the node closes.
     public LinkedPeers(NodeContext context, PeerPort port) {
-        self = Address.of(context.self());
+        self = PeerAddress.of(context.self());
         tls = ClusterTls.forHost(context.config(), self.host()).context();
         environment = context.environment();
         port.offer(GREETING, (in, out) -> answer(new DataInputStream(in), new DataOutputStream(out)));
-        context.config().nodes(Role.QUERY).forEach(node -> learnOf(Address.of(node), true));
+        context.config().nodes(Role.QUERY).forEach(node -> learnOf(PeerAddress.of(node), true));
         watch.scheduleWithFixedDelay(this::watch, 0, WATCH_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         context.metrics().watch("peers_serving", () -> serving().size());
     }
@@ -91,6 +91,11 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     @Override
     public List<QueryPeer> connected() {
         return connected;
+    }
+
+    @Override
+    public List<PeerAddress> known() {
+        return diallers.values().stream().map(dialler -> dialler.address).toList();
     }
 
     @Override
@@ -131,7 +136,7 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
         patienceNanos = Math.clamp(PATIENCE_IN_ROUND_TRIPS * nearest, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
     }
 
-    private void learnOf(Address node, boolean listed) {
+    private void learnOf(PeerAddress node, boolean listed) {
         var dialler = new Dialler(node, listed);
         if (!node.name().equals(self.name()) && diallers.putIfAbsent(node.name(), dialler) == null) {
             Thread.ofPlatform().name("read-from-" + node.name()).daemon().start(dialler::stayConnected);
@@ -139,7 +144,7 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     }
 
     private Introduction introduction(Traffic traffic) {
-        List<Address> others =
+        List<PeerAddress> others =
                 callers.keySet().stream().map(Caller::address).distinct().toList();
         return new Introduction(self, traffic, standing.get(), others);
     }
@@ -176,11 +181,11 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     /** Connects to one node, again and again. */
     private final class Dialler {
         private final boolean listed;
-        private volatile Address address;
+        private volatile PeerAddress address;
         private volatile @Nullable LinkedPeer peer;
         private volatile CompletableFuture<Void> woken = new CompletableFuture<>();
 
-        Dialler(Address address, boolean listed) {
+        Dialler(PeerAddress address, boolean listed) {
             this.address = address;
             this.listed = listed;
         }

@@ -14,10 +14,10 @@ import io.tidewater.base.Role;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.CallKind.Traffic;
 import io.tidewater.base.peer.IncomingCall;
+import io.tidewater.base.peer.PeerAddress;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.follow.agree.PeerPort;
-import io.tidewater.follow.call.Introduction.Address;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
@@ -120,6 +120,7 @@ class LinkedPeersTest {
         for (Node node : List.of(start(0, 0), start(1, 0, 1), start(2, 0, 2))) {
             Eventually.until(
                     "both others are connected", () -> node.peers.connected().size() == 2);
+            assertThat(node.peers.known()).hasSize(2);
         }
     }
 
@@ -143,8 +144,9 @@ class LinkedPeersTest {
         var _ = start(0, 0);
         var tls = ClusterTls.forClient(ClusterConfig.generate(config.nodes(), Map.of()))
                 .context();
-        var stranger = new Introduction(Address.of(config.nodes().get(1)), Traffic.BRIEF, Standing.WHOLE, List.of());
-        assertThatThrownBy(() -> new CallingEnd(Address.of(config.nodes().getFirst()), tls, stranger))
+        var stranger =
+                new Introduction(PeerAddress.of(config.nodes().get(1)), Traffic.BRIEF, Standing.WHOLE, List.of());
+        assertThatThrownBy(() -> new CallingEnd(PeerAddress.of(config.nodes().getFirst()), tls, stranger))
                 .isInstanceOf(IOException.class);
     }
 

@@ -1,8 +1,10 @@
 package io.tidewater.postgres.audit;
 
+import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.base.RepeatedJob;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
@@ -62,6 +64,7 @@ final class Recheck implements AutoCloseable {
     private final Copier.Requests requests;
     private final SourceAuditor.Mirror mirror;
     private final SourceConnections links;
+    private final RepeatedJob job;
     private final Misses misses = new Misses();
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("postgres-recheck").factory());
@@ -82,6 +85,7 @@ final class Recheck implements AutoCloseable {
         this.scope = scope;
         this.environment = database.environment();
         this.dueNanos = environment.nanoTime();
+        this.job = new RepeatedJob(environment, "compare whole tables with the source", Duration.ofMinutes(15));
         this.config = config;
         this.catalog = catalog;
         this.requests = requests;
@@ -124,7 +128,7 @@ final class Recheck implements AutoCloseable {
 
     /** A sentence on each table that is not served meanwhile, or whose comparisons keep failing. Any thread may ask. */
     Stream<String> status() {
-        return Stream.concat(status.stream(), misses.sentences().stream());
+        return Streams.concat(status.stream(), misses.sentences().stream(), job.problem().stream());
     }
 
     /** It outlasts later DDL, or a large table that often gets a partition would be compared without end. */
@@ -159,7 +163,9 @@ final class Recheck implements AutoCloseable {
                     }
                 }
             }
+            job.succeeded();
         } catch (RuntimeException e) {
+            job.failed(e);
             if (!thread.isShutdown()) {
                 LOG.warn("Comparing tables in full failed, and is tried again", e);
             }

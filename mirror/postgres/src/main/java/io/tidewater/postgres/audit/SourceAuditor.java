@@ -1,8 +1,10 @@
 package io.tidewater.postgres.audit;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
+import io.tidewater.base.RepeatedJob;
 import io.tidewater.base.Settings;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -78,6 +80,7 @@ public final class SourceAuditor implements AutoCloseable {
 
     private final Receipts receipts;
     private final UnseenDdl unseenDdl;
+    private final RepeatedJob sampling;
     private final LongAdder comparedRows = new LongAdder();
     private final LongAdder repairs = new LongAdder();
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
@@ -99,6 +102,7 @@ public final class SourceAuditor implements AutoCloseable {
     private @Nullable Connections connections;
     private String lastFailure = "";
     private long rowsDueNanos;
+    private boolean rowsHaveFailed;
     private volatile long dueNanos;
 
     public SourceAuditor(
@@ -110,6 +114,7 @@ public final class SourceAuditor implements AutoCloseable {
             MessageQueue queue,
             Mirror mirror) {
         this.environment = database.environment();
+        this.sampling = new RepeatedJob(environment, "compare samples with the source", Duration.ofMinutes(5));
         this.catalog = catalog;
         this.requests = requests;
         this.mirror = mirror;
@@ -215,6 +220,7 @@ public final class SourceAuditor implements AutoCloseable {
             List<Finding> findings = compareCatalog(connected.link(), known, tables);
             work = environment.nanoTime() - start;
             if (findings.stream().allMatch(it -> it.damage().isEmpty()) && environment.nanoTime() - rowsDueNanos >= 0) {
+                rowsHaveFailed = true; // Unless they are compared.
                 known.values()
                         .removeIf(table -> tables.isPending(table)
                                 || Refill.isAwaitedIn(table.schema())
@@ -222,6 +228,10 @@ public final class SourceAuditor implements AutoCloseable {
                                 || MaterializedViews.isUnpopulated(table.schema()));
                 findings = Stream.concat(findings.stream(), compareRows(connected, known, position).stream())
                         .toList();
+                rowsHaveFailed = false;
+            }
+            if (!rowsHaveFailed) {
+                sampling.succeeded();
             }
             return Optional.of(new Round(
                     findings, snapshot, VisibleTransactions.of(connected.link()).endOfLog()));
@@ -230,6 +240,7 @@ public final class SourceAuditor implements AutoCloseable {
                 LOG.warn("The audit failed, and is tried again", e);
             }
             lastFailure = e.toString();
+            sampling.failed(e);
             disconnect();
             return Optional.empty();
         } finally {
@@ -283,7 +294,10 @@ public final class SourceAuditor implements AutoCloseable {
 
     /** A sentence on each table that awaits its comparison or cannot be compared. Any thread may ask this and the counts. */
     public List<String> status() {
-        return Stream.concat(rechecks.stream().flatMap(Recheck::status), misses.sentences().stream())
+        return Streams.concat(
+                        rechecks.stream().flatMap(Recheck::status),
+                        misses.sentences().stream(),
+                        sampling.problem().stream())
                 .toList();
     }
 

@@ -5,9 +5,9 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
-import io.tidewater.base.NodeSpec;
-import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
+import io.tidewater.base.peer.PeerAddress;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -54,12 +54,14 @@ public final class Activity {
             String node, List<Sessions.Line> sessions, List<StatementCosts.Line> costs, Sessions.Signalled signalled) {}
 
     private final NodeContext context;
+    private final QueryPeers others;
     private final Sessions sessions = new Sessions();
     private final StatementCosts costs = new StatementCosts();
     private final Supplier<SSLContext> tls;
     private final boolean logs;
 
-    public Activity(NodeContext context) {
+    public Activity(NodeContext context, QueryPeers others) {
+        this.others = others;
         this.context = context;
         tls = Suppliers.memoize(() -> ClusterTls.forClient(context.config()).context());
         logs = context.get(Settings.QUERY_LOG_STATEMENTS).equals("on");
@@ -172,9 +174,7 @@ public final class Activity {
         if (replies.getFirst().signalled() != Sessions.Signalled.NOT_HERE) {
             return replies;
         }
-        List<NodeSpec> peers = context.config().nodes(Role.QUERY).stream()
-                .filter(node -> !node.name().equals(context.self().name()))
-                .toList();
+        List<PeerAddress> peers = others.known();
         List<Optional<Reply>> answers = context.environment().inParallel(peers, peer -> ask(peer, request));
         for (int i = 0; i < peers.size(); i++) {
             String warning =
@@ -184,7 +184,7 @@ public final class Activity {
         return replies;
     }
 
-    private Optional<Reply> ask(NodeSpec peer, Request request) {
+    private Optional<Reply> ask(PeerAddress peer, Request request) {
         try (Socket socket = PeerPort.connect(peer, tls.get())) {
             var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
             out.write(GREETING);

@@ -3,8 +3,8 @@ package io.tidewater.query.server;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
-import io.tidewater.base.NodeSpec;
-import io.tidewater.base.Role;
+import io.tidewater.base.peer.PeerAddress;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.pgwire.server.CancelKey;
 import io.tidewater.pgwire.server.PgServer;
@@ -13,7 +13,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -27,14 +26,12 @@ public final class CancelRelay {
     /** Anyone may send such a request, and each costs every peer a handshake. */
     private final Semaphore underWay = new Semaphore(16);
 
-    private final List<NodeSpec> peers;
+    private final QueryPeers peers;
     private final SSLContext tls;
     private final Environment environment;
 
-    public CancelRelay(NodeContext context) {
-        peers = context.config().nodes(Role.QUERY).stream()
-                .filter(node -> !node.name().equals(context.self().name()))
-                .toList();
+    public CancelRelay(NodeContext context, QueryPeers peers) {
+        this.peers = peers;
         tls = ClusterTls.forClient(context.config()).context();
         environment = context.environment();
     }
@@ -52,14 +49,14 @@ public final class CancelRelay {
     public void pass(CancelKey key) {
         if (underWay.tryAcquire()) {
             try {
-                environment.inParallel(peers, peer -> send(peer, key));
+                environment.inParallel(peers.known(), peer -> send(peer, key));
             } finally {
                 underWay.release();
             }
         }
     }
 
-    private boolean send(NodeSpec peer, CancelKey key) {
+    private boolean send(PeerAddress peer, CancelKey key) {
         try (Socket socket = PeerPort.connect(peer, tls)) {
             var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
             out.write(GREETING);

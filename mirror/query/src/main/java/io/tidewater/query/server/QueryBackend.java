@@ -82,7 +82,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 peers,
                 status,
                 translations,
-                new Activity(context),
+                new Activity(context, peers),
                 new Workload(context.environment()),
                 new QueryMeters(context.metrics()));
         context.metrics().watch("connections", shared.activity().sessions()::count);

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.RepeatedJob;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
@@ -16,6 +17,8 @@ import io.tidewater.engine.RunningQuery;
 import io.tidewater.engine.StoredValues;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.KeptShape;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
@@ -42,6 +45,7 @@ final class SpotChecks {
     private final QueryEngine engine;
     private final Duration pause;
     private final Counter done;
+    private final RepeatedJob job;
     private final AtomicLong dueNanos;
 
     SpotChecks(NodeContext context, QueryEngine engine, Duration pause) {
@@ -49,6 +53,8 @@ final class SpotChecks {
         this.pause = pause;
         environment = context.environment();
         done = context.metrics().counter("maintained_checks");
+        job = new RepeatedJob(environment, "check maintained answers", Duration.ofMinutes(10));
+        context.metrics().watch("maintained_check", job);
         dueNanos = new AtomicLong(environment.nanoTime());
     }
 
@@ -82,10 +88,14 @@ final class SpotChecks {
                     .ifPresent(agreed -> {
                         shape.checked(agreed, query.running().workNanos() - workBefore);
                         done.increment();
+                        job.succeeded();
                     });
         } catch (RuntimeException e) {
             // A scan may meet a row that fails where the shape did not, and may lose its snapshot or its turn.
             LOG.debug("Could not check a maintained answer", e);
+            if (!(e instanceof PgException expected) || expected.state() == SqlState.INTERNAL_ERROR) {
+                job.failed(e);
+            }
         } finally {
             rest(start);
         }

@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.base.RepeatedJob;
 import io.tidewater.base.Settings;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
@@ -65,6 +66,7 @@ public final class Users {
     private final OwnObjectLog views;
     private final Environment environment;
     private final Standstill standstill;
+    private final RepeatedJob reading;
     private final CaptureSilence silence;
     private final Duration timeout;
     private final AtomicLong trustedUntilNanos;
@@ -93,6 +95,10 @@ public final class Users {
         this.standstill = new Standstill(mirror, silenceAtWriters, environment);
         this.environment = environment;
         this.timeout = timeout;
+        reading = new RepeatedJob(
+                environment,
+                "read the users and their grants",
+                Comparators.min(timeout.dividedBy(2), Duration.ofSeconds(30)));
         this.trustedUntilNanos = new AtomicLong(environment.nanoTime());
         this.owner = ScramVerifier.forPassword(ownerPassword);
         this.store = store;
@@ -147,6 +153,11 @@ public final class Users {
         return looks() > 0;
     }
 
+    /** The outcomes of {@link #refresh}. */
+    public RepeatedJob reading() {
+        return reading;
+    }
+
     /** Looks for changes to the users. */
     public void refresh() {
         // Counted from the request, since a slow reply says nothing of the time in between.
@@ -164,14 +175,17 @@ public final class Users {
             extraLook = newExtraLook();
             everRead = true;
             standstill.noteAnswer(asked);
+            reading.succeeded();
             trustUntil(until);
         } catch (StoreException e) {
             LOG.debug("The users could not be read", e);
+            reading.failed(e);
             if (standstill.hasLasted(timeout.dividedBy(2))) {
                 trustUntil(until);
             }
         } catch (RuntimeException e) {
             LOG.warn("The stored users are unreadable: {}", e.getMessage());
+            reading.failed(e);
         }
         silence.listen();
         looks.incrementAndGet();

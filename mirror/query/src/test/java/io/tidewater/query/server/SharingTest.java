@@ -20,6 +20,7 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.SeededEnvironment;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -351,6 +352,32 @@ class SharingTest {
         } finally {
             back.complete(FaultyStore.Fault.NONE);
         }
+    }
+
+    @Test
+    void aNodeThatKeepsFailingToReadTheUsersSaysSo() {
+        var clock = new SeededEnvironment(1);
+        var way = new FaultyStore(server.store);
+        var users = new Users(
+                "owner",
+                new AccessStore(way, clock),
+                server.mirror,
+                () -> Duration.ZERO,
+                clock,
+                Duration.ofMinutes(1),
+                Duration.ofMinutes(1));
+        way.follow((_, _) -> FaultyStore.Fault.REFUSED);
+        users.refresh();
+        assertThat(users.reading().problem()).isEmpty();
+
+        clock.sleep(Duration.ofSeconds(30));
+        users.refresh();
+        assertThat(users.reading().problem()).get().asString().startsWith("Cannot read the users");
+        assertThat(users.reading().secondsSinceSuccess()).isGreaterThanOrEqualTo(30);
+
+        way.follow((_, _) -> FaultyStore.Fault.NONE);
+        users.refresh();
+        assertThat(users.reading().problem()).isEmpty();
     }
 
     @Test
