@@ -50,6 +50,9 @@ final class ConnectedClient implements Client {
     // Guarded by this, so that a cancel cannot pass on to the next statement.
     private @Nullable Session running;
     private long runningSinceNanos;
+    /** Why an earlier step of the statement was cancelled, which may have ended without noticing. */
+    private @Nullable String carriedReason;
+
     private boolean resting;
     private long busySinceNanos = System.nanoTime();
     private Optional<PgException> dismissedFor = Optional.empty();
@@ -227,16 +230,20 @@ final class ConnectedClient implements Client {
         cancel("the end of its connection");
     }
 
-    /** For each step of a statement, such as preparing or running it. All share one time-out, until {@link #renewTimeout}. */
+    /** For each step of a statement, such as preparing or running it. All share one time-out and any cancel, until {@link #renewTimeout}. */
     synchronized void startStatement(Session session) {
         running = session;
         runningSinceNanos = System.nanoTime();
         lastSeenNanos = runningSinceNanos;
         startClock(settings.statementTimeout(), spentNanos);
+        if (carriedReason != null) {
+            cancel(carriedReason);
+        }
     }
 
-    void renewTimeout() {
+    synchronized void renewTimeout() {
         spentNanos = 0;
+        carriedReason = null;
     }
 
     synchronized void endStatement() {
@@ -245,6 +252,7 @@ final class ConnectedClient implements Client {
         }
         running = null;
         deadlineNanos = NO_DEADLINE;
+        carriedReason = cancelReason;
         cancelReason = null;
     }
 

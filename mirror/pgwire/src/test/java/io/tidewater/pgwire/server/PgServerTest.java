@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.testkit.Eventually;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -84,6 +86,31 @@ class PgServerTest {
         }
         try (Connection served = connect("")) {
             assertThat(served.isClosed()).isFalse();
+        }
+    }
+
+    @Test
+    void aLargeRowIsCountedUntilItHasLeft() throws SQLException {
+        long usual = MemoryAccount.CLIENTS.limitBytes();
+        try (Connection client = connect("")) {
+            MemoryAccount.CLIENTS.limitTo(MemoryAccount.CLIENTS.usedBytes() + (8 << 20));
+            backend.notes.addAll(Collections.nCopies(10, List.of("1", "x".repeat(1 << 20))));
+            run(client, "table");
+
+            backend.notes.add(List.of("2", "x".repeat(9 << 20)));
+            assertFails("53200", () -> run(client, "table"));
+        } finally {
+            MemoryAccount.CLIENTS.limitTo(usual);
+        }
+    }
+
+    @Test
+    void aCancelThatPreparingOverlooksStillEndsThatStatementAlone() throws SQLException {
+        for (String mode : List.of("simple", "extended")) {
+            try (Connection client = connect("preferQueryMode=" + mode)) {
+                assertFails("57014", () -> run(client, "overlook"));
+                run(client, "table");
+            }
         }
     }
 

@@ -115,6 +115,10 @@ final class ScratchBackend implements Backend {
                     Environment.SYSTEM.sleep(Duration.ofMillis(100));
                     yield checkingDeadlineAt(System::nanoTime);
                 }
+                case "overlook" -> {
+                    client.cancel();
+                    yield new Plan(List.of(), () -> noteFields, _ -> Result.Rows.ofText(notes));
+                }
                 case "look" -> checkingDeadlineAt(() -> lastCheckNanos);
                 case "values" -> new TooLate();
                 case "copy" -> copy(tokens);
