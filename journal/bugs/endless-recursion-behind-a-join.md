@@ -22,7 +22,7 @@ Generated recursions end by a `WHERE`, so a trial build used rounds regardless o
 
 A limited query over a recursion of 1,000 rows or more starts again, up to once for each fourfold of its length. Those attempts sort their answers, so they read the joined tables whole.
 
-**Left.** The [manual](../../docs/reference/query-limits.md#recursions-without-an-end) lists the forms that still compute the whole recursion. `aLimitStopsARecursionWithinACorrelatedSubquery` marks one as a known bug. Prefixes were weighed for it, and no code written: there an attempt could fail after earlier outer rows were sent.
+**Left.** The [manual](../../docs/reference/query-limits.md#recursions-without-an-end) lists the forms that still compute the whole recursion. Those whose recursion plainly has no end now go to the companion (`CompanionTest.itStopsTheEndlessRecursionsThatTheEngineCannot`). Sending the others too would make every large walk of a hierarchy slow. `aLimitWithinACorrelatedSubqueryStopsARecursionWhoseConditionAlwaysHolds` marks one as a known bug. Prefixes were weighed for it, and no code written: there an attempt could fail after earlier outer rows were sent.
 An attempt also computes rows of the recursion that PostgreSQL never comes to, and so can meet their errors.
 
 **Tried to break it.** 123 queries over small hierarchies and 20 over tables of a million rows, on a real cluster and on PostgreSQL 15. They had joins, outer joins, `DISTINCT`, `UNION`, orders, offsets, aggregates and windows. All agreed.

@@ -12,6 +12,6 @@ that has brought nothing at five looks in a row, two seconds apart, while the se
 **Tests.** `StallTest.aCatchUpThatStallsGivesWayToTheStream` freezes each lane in a relay. Without `LaneWatch` the mirror stood still.
  `HardLogTest.aConnectionThatHearsNothingIsProbedWithinSeconds` reads the socket's timer, and failed without the fix. No test drops packets.
 
-**What remains.** A backend that is itself frozen in mid-statement looks like one that works, and a copy has only the probes. `status` shows the silence or the copy, and restarting capture ends it.
+**What remains.** A backend that is itself frozen in mid-statement looks like one that works, and a copy has only the probes. That is [since mended](frozen-backend-held-capture.md).
 
 **Tried to break it.** On a cluster, nftables dropped all packets of a lane in the middle of a catch-up. Capture gave the catch-up up, and had the next commit after 18 s, with the right rows. A copy's connection was not cut.

@@ -85,7 +85,7 @@ class BackendWatchTest {
 
     private static SourceConnection watched(AtomicInteger mostBusyLooks) throws SQLException {
         SourceConnection link = database.connect();
-        BackendWatch.start(database, link, Duration.ofMillis(500), mostBusyLooks);
+        BackendWatch.start(database, link, Duration.ofMillis(250), mostBusyLooks);
         return link;
     }
 

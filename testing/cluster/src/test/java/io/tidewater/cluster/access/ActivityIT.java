@@ -59,9 +59,11 @@ class ActivityIT {
         }
         cluster = TestCluster.up(
                 dir,
-                ("--store-nodes 1 --apply-nodes 1 --query-nodes 2 --store-latency none --set query.log_statements=on --source "
+                ("--store-nodes 1 --apply-nodes 1 --query-nodes 1 --store-latency none --set query.log_statements=on --source "
                                 + postgres.url("postgres"))
                         .split(" ", -1));
+        // The first node must learn of the second by itself.
+        cluster.run("up", "--query-nodes", "2").succeeded();
         cluster.awaitPostgres();
         for (String user : List.of("portal", "limited")) {
             String exports =
