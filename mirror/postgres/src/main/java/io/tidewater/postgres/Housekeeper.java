@@ -12,7 +12,9 @@ import io.tidewater.postgres.history.Standbys;
 import io.tidewater.postgres.install.Announcer;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.LateTables;
 import io.tidewater.postgres.install.Leftovers;
+import io.tidewater.postgres.install.LockQueue;
 import io.tidewater.postgres.install.OtherMirror;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.install.Refusals;
@@ -83,6 +85,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private final Semaphore announcementWanted = new Semaphore(0);
     private final CountDownLatch factsAnnounced = new CountDownLatch(1);
     private final Set<Long> unannounced = ConcurrentHashMap.newKeySet();
+    private final LateTables late = new LateTables();
     private final AtomicBoolean leftoversSeen = new AtomicBoolean();
     private final List<Thread> threads = new ArrayList<>();
 
@@ -104,6 +107,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     void start(Collection<Long> knownTables) {
         background("postgres-tick", this::keepTicking);
         background("postgres-announce", () -> keepAnnouncing(knownTables));
+        background("postgres-publish", () -> late.keepPublishing(links, this::announce));
     }
 
     @Override
@@ -115,6 +119,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     public void announce(long tableOid) {
         unannounced.add(tableOid);
         announcementWanted.release();
+    }
+
+    @Override
+    public void publish(long tableOid, LockQueue publication) {
+        late.add(tableOid, publication);
     }
 
     @Override
@@ -152,7 +161,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     /** The table that cannot be prepared, or the view that cannot be described, because others keep it locked. */
     Optional<String> lockWait() {
-        return lockWait.or(facts::lockWait);
+        return lockWait.or(facts::lockWait).or(late::lockWait);
     }
 
     /** Makes {@link #check} throw. Any thread may call it. */
@@ -203,7 +212,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     }
                     // Nor does one for EXPLAIN ANALYZE CREATE TABLE AS. At first every table is announced anyway.
                     if (tick > 0) {
-                        Installation.unpublished(link).forEach(this::announce);
+                        Installation.unpublished(link).stream()
+                                .filter(table -> !late.contains(table))
+                                .forEach(this::announce);
                     }
                 }
                 List<String> missing = Stream.concat(Refusals.sentences(link).stream(), outOfReach.values().stream())
@@ -259,7 +270,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     Refusals.forget(link);
                     unannounced.addAll(Installation.tables(link));
                 }
-                var announcer = new Announcer(link, table -> lockWait = Optional.of(table));
+                var announcer = new Announcer(link, links, table -> lockWait = Optional.of(table));
                 announceRequested(announcer);
                 if (all) {
                     outlastLocks(announcer);

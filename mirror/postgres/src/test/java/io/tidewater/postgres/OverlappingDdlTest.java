@@ -338,25 +338,65 @@ class OverlappingDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "A description waits 5 s for its table's lock", failsWith = "its place in the queue")
     void aDescriptionOutwaitsALongReload() throws Exception {
-        String waiting = "SELECT query_start FROM pg_stat_activity WHERE datname = current_database()"
-                + " AND wait_event = 'relation' AND query ~ 'queue_for' AND clock_timestamp() > query_start + interval '%d s'";
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)");
         rig.start();
         rig.settled();
+        rig.expectRepairs();
         try (Connection _ = begin("LOCK t")) {
             doubt("t");
-            Eventually.until("it waits", () -> !rig.query(waiting.formatted(1)).isEmpty());
+            Eventually.until("it waits", () -> isWaitingFor("t", 1));
+            rig.unannounced("ALTER TABLE other ADD b int");
+            Eventually.until("other tables are described", () -> isReadableWithTwoColumns("public.other"));
             Eventually.until(
-                    "it gives up, or has waited for long",
-                    () -> rig.query(waiting.formatted(1)).isEmpty()
-                            || !rig.query(waiting.formatted(30)).isEmpty());
+                    "it gives up, or has waited for long", () -> !isWaitingFor("t", 1) || isWaitingFor("t", 7));
 
-            assertThat(rig.query(waiting.formatted(30)))
-                    .as("its place in the queue")
-                    .isNotEmpty();
+            assertThat(isWaitingFor("t", 7)).as("its place in the queue").isTrue();
         }
+        Eventually.until("status is clear", () -> rig.problems().stream().noneMatch(it -> it.contains("lock")));
+    }
+
+    @Test
+    void aNewTableQueuesForThePublicationAndIsNotCopiedMeanwhile() throws Exception {
+        String lock = SourceDatabase.of(rig.config()).name() + ".publication_lock";
+        rig.start();
+        rig.settled();
+        try (Connection first = begin("CREATE TABLE slow ()")) {
+            rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+            Eventually.until("capture is in the queue", () -> isWaitingFor(lock, 0));
+            rig.caughtUp();
+            int id = table(rig.published(), "public.t").id();
+            Eventually.until("it has kept its place", () -> isWaitingFor(lock, 2));
+            // A periodic look at all tables may have been under way.
+            assertThat(table(rig.published(), "public.t").id()).isLessThanOrEqualTo(id + 1);
+            rig.awaitProblem("Waiting for a lock on the publication");
+
+            first.createStatement().execute("COMMIT; BEGIN; LOCK %s IN SHARE UPDATE EXCLUSIVE MODE".formatted(lock));
+
+            rig.assertMirrored();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "Creating a table locks the publication until the commit", failsWith = "is published")
+    void aNewTableIsPublishedBesideAnOpenTransactionThatCreatedAnother() throws Exception {
+        rig.start();
+        try (Connection _ = begin("CREATE TABLE slow ()")) {
+            rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+            rig.caughtUp();
+
+            assertThat(rig.query("SELECT tablename FROM pg_publication_tables"))
+                    .as("what is published")
+                    .contains("t");
+        }
+    }
+
+    /** Without a snapshot, for which the application's concurrent builds of indexes would wait. */
+    private boolean isWaitingFor(String table, int seconds) {
+        return !rig.query("""
+                SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+                WHERE datname = current_database() AND relation = '%s'::regclass AND backend_xmin IS NULL
+                  AND clock_timestamp() > waitstart + interval '%d s'""".formatted(table, seconds)).isEmpty();
     }
 
     private void doubt(String table) {

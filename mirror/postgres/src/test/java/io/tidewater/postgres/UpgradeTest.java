@@ -367,7 +367,7 @@ class UpgradeTest extends OnEachVersion {
             Eventually.until(
                     "capture serves beside the dump", () -> rig.report().serving());
             try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
-                var _ = new Announcer(link, _ -> {}); // It gives the link short waits for locks.
+                Announcer.setUp(link);
                 Installation.endListing(link, table -> fail("It waits for " + table));
             }
         }

@@ -39,6 +39,8 @@ final class Proofs {
             if (proof != null && PageSweep.resultOf(proof).equals(table.source())) {
                 return true;
             }
+        } catch (Surveyor.Unpublished e) {
+            requests.publish(table.source().oid(), e.publication);
         } catch (TableChanged _) {
             requests.announce(table.source().oid());
         }

@@ -5,6 +5,7 @@ import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.LockQueue;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OpenWriters;
 import io.tidewater.postgres.read.TableChanged;
@@ -47,6 +48,15 @@ final class Surveyor implements AutoCloseable {
 
     /** A snapshot that lasts until it is {@linkplain #release released}, or for a minute after it was last {@linkplain #renew renewed}. */
     record Shared(String name, SourceConnection holder) {}
+
+    /** The table must join the publication first, which another transaction has locked. */
+    static final class Unpublished extends RuntimeException {
+        final transient LockQueue publication;
+
+        Unpublished(LockQueue publication) {
+            this.publication = publication;
+        }
+    }
 
     private final SourceConnections links;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -119,7 +129,13 @@ final class Surveyor implements AutoCloseable {
             if (link().test(
                             "SELECT bool_or(NOT @mirror@.is_published(leaf::oid) AND NOT @mirror@.is_materialized(leaf::oid)) FROM unnest(?::bigint[]) leaf",
                             Longs.toArray(table.leaves()))) {
-                throw new TableChanged();
+                throw LockQueue.ofPublication(link())
+                        .<RuntimeException>map(Unpublished::new)
+                        .filter(_ -> link().test(
+                                        "SELECT @mirror@.obstacle(?::oid) IS NULL AND NOT @mirror@.is_published(?::oid)",
+                                        table.oid(),
+                                        table.oid()))
+                        .orElseGet(TableChanged::new);
             }
             await(new OpenWriters(link(), table.leaves()), FIRST_POLL_MILLIS, result, then);
         });

@@ -6,13 +6,17 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceConnections;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +30,11 @@ public final class Announcer {
     /** Others' DDL can make an attempt fail in many ways, but hardly so many in a row. */
     private static final int FAILURES_BEFORE_REFUSAL = 3;
 
+    /** Each takes a connection. Further tables keep their places for a few seconds at a time. */
+    private static final int MAX_QUEUED = 4;
+
+    private static final Duration QUEUE_POLL = Duration.ofMillis(50);
+
     private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
 
     private enum Step {
@@ -34,7 +43,11 @@ public final class Announcer {
     }
 
     private final SourceConnection link;
+    private final SourceConnections links;
     private final Consumer<String> onWait;
+
+    /** For the locked tables that wait in a {@link LockQueue}, whether their step has succeeded. */
+    private final Map<Long, CompletableFuture<Boolean>> queued = new HashMap<>();
 
     /** With the step that failed, in the order of their next tries. */
     private final SequencedMap<Long, Step> locked = new LinkedHashMap<>();
@@ -43,9 +56,15 @@ public final class Announcer {
     private final Multiset<Long> failures = HashMultiset.create();
 
     /** @param onWait gets the name of each table that is set aside */
-    public Announcer(SourceConnection link, Consumer<String> onWait) {
+    public Announcer(SourceConnection link, SourceConnections links, Consumer<String> onWait) {
         this.link = link;
+        this.links = links;
         this.onWait = onWait;
+        setUp(link);
+    }
+
+    /** Gives a link short waits for locks, and marks its notices as capture's own. */
+    public static void setUp(SourceConnection link) {
         link.run(link.named(Installation.SHORT_LOCK_WAITS + "; SET @mirror@.announcing = on"));
     }
 
@@ -72,9 +91,31 @@ public final class Announcer {
             return;
         }
         long table = next.getKey();
-        if (next.getValue() == Step.DESCRIBE || succeeds(table, Step.PREPARE, () -> prepare(link, table, true))) {
-            describe(List.of(table), true);
+        Step step = next.getValue();
+        CompletableFuture<Boolean> turn = queued.containsKey(table) ? queued.remove(table) : enqueue(table, step);
+        if (!link.environment().await(turn, QUEUE_POLL)) {
+            queued.put(table, turn);
+            locked.put(table, step);
+        } else if (!turn.join()) {
+            if (step == Step.DESCRIBE || succeeds(table, Step.PREPARE, () -> prepare(link, table, true))) {
+                describe(List.of(table), true);
+            }
+        } else if (step == Step.PREPARE) {
+            describe(List.of(table), false);
+        } else {
+            failures.setCount(table, 0);
         }
+    }
+
+    private CompletableFuture<Boolean> enqueue(long table, Step step) {
+        Consumer<SourceConnection> work = step == Step.PREPARE
+                ? own -> prepare(own, table, true)
+                : own -> own.update("SELECT @mirror@.announce(?::oid)", table);
+        return LockQueue.ofTable(link, table)
+                .filter(_ -> queued.size() < MAX_QUEUED)
+                .map(queue -> CompletableFuture.supplyAsync(
+                        () -> queue.pass(links, work), link.environment().io()))
+                .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
     static void prepare(SourceConnection link, long table, boolean again) {
