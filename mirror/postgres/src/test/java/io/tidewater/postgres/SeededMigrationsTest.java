@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidewater.base.Settings;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Column;
@@ -56,6 +57,11 @@ class SeededMigrationsTest extends OnEachVersion {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyTableThatIsServedIsRight(long seed) throws IOException, SQLException {
+        rig.set("source.max_table_wait", Settings.SOURCE_MAX_TABLE_WAIT.defaultText());
+        play(seed);
+    }
+
+    private void play(long seed) throws IOException, SQLException {
         random = new Random(seed * 31 + version);
         migrations = new RandomMigrations(random);
         rig.sql(RandomMigrations.TYPES, "SET lock_timeout = '2ms'");
@@ -90,7 +96,7 @@ class SeededMigrationsTest extends OnEachVersion {
     void everyTableThatIsServedIsRightWhenEachScanHoldsItsTable(long seed) throws IOException, SQLException {
         assumeTrue(version == 18, "PostgreSQL plays little part in that.");
         rig.set("source.max_table_wait", "1ms");
-        everyTableThatIsServedIsRight(seed);
+        play(seed);
     }
 
     private void migrate() throws IOException, SQLException {
