@@ -11,7 +11,7 @@ If another column had exactly the cut name, a query, a view and a stored generat
 
 **Test.** `LexerTest.cutsLongNamesWhereTheSourceDoes`, and the case `encoding-win1252.sql`.
 
-**Left.** In the `EUC` encodings each character beyond ASCII counts as two bytes. A name that is too long for PostgreSQL, and has one of the rare characters of three or four, is cut later than there.
+**In the `EUC` encodings** each character beyond ASCII at first counted as two bytes. Those of three or four are now measured by Java's tables, in the same test.
 
 **Cost.** A statement with a long name beyond ASCII waits for a starting node to learn the encoding.
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Enums;
 import com.google.common.base.Utf8;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -66,7 +67,7 @@ public final class SourceEncoding {
             return NameRules.UTF8;
         }
         return name.startsWith("EUC_")
-                ? new NameRules(NameLength.TWO_BYTES, false)
+                ? new NameRules(Enums.getIfPresent(NameLength.class, name).or(NameLength.TWO_BYTES), false)
                 : new NameRules(NameLength.ONE_BYTE, !ctype.equals("C") && !ctype.equals("POSIX"));
     }
 

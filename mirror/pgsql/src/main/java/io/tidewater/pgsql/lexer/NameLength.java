@@ -1,14 +1,18 @@
 package io.tidewater.pgsql.lexer;
 
 import com.google.common.base.Ascii;
+import java.nio.charset.Charset;
 
 /** How an encoding measures a name, which PostgreSQL cuts to 63 bytes. */
 public enum NameLength {
     UTF8,
     /** No encoding keeps more of a name. */
     ONE_BYTE,
-    /** Beyond ASCII. The rare characters that have more are counted as two. */
-    TWO_BYTES;
+    /** Beyond ASCII. */
+    TWO_BYTES,
+    EUC_JP,
+    EUC_JIS_2004,
+    EUC_TW;
 
     static final int MAX_BYTES = 63;
     private static final String FEED_SUFFIX = "$changes";
@@ -43,6 +47,18 @@ public enum NameLength {
         if (character <= Ascii.MAX || this == ONE_BYTE) {
             return 1;
         }
-        return this == TWO_BYTES || character < 0x800 ? 2 : Character.charCount(character) + 2;
+        return switch (this) {
+            case UTF8 -> character < 0x800 ? 2 : Character.charCount(character) + 2;
+            case EUC_JP -> Math.max(2, bytes(character, "x-eucJP-Open").length);
+            case EUC_TW -> Math.max(2, bytes(character, "x-EUC-TW").length);
+            // Its second plane takes three bytes. Java has only the other encoding of that set, where the plane begins
+            // at this byte.
+            case EUC_JIS_2004 -> Byte.toUnsignedInt(bytes(character, "x-SJIS_0213")[0]) >= 0xf0 ? 3 : 2;
+            default -> 2;
+        };
+    }
+
+    private static byte[] bytes(int character, String charset) {
+        return Character.toString(character).getBytes(Charset.forName(charset));
     }
 }

@@ -31,7 +31,20 @@ class LexerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"UTF8, é, 31", "UTF8, 亜, 21", "UTF8, 😀, 15", "UTF8, a, 63", "ONE_BYTE, я, 63", "TWO_BYTES, 亜, 31"})
+    @CsvSource({
+        "UTF8, é, 31",
+        "UTF8, 亜, 21",
+        "UTF8, 😀, 15",
+        "UTF8, a, 63",
+        "ONE_BYTE, я, 63",
+        "TWO_BYTES, 亜, 31",
+        "EUC_JP, 亜, 31",
+        "EUC_JP, é, 21",
+        "EUC_JIS_2004, é, 31",
+        "EUC_JIS_2004, 丂, 21",
+        "EUC_TW, 一, 31",
+        "EUC_TW, 乂, 15"
+    })
     void cutsLongNamesWhereTheSourceDoes(NameLength names, String letter, int kept) {
         String escaped = "\\+%06x".formatted(letter.codePointAt(0)).repeat(70);
         String sql = "# \"#\" #$changes U&\"%s\" x".formatted(escaped).replace("#", letter.repeat(70));
