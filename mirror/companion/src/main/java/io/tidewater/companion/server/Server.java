@@ -132,7 +132,7 @@ public final class Server implements AutoCloseable {
             throw new Declined("the query node's machine lacks the source's locale (%s)".formatted(e.getMessage()), e);
         }
         try (Link inside = administer(name, () -> {})) {
-            inside.run(ServerProcess.resource("template.sql"));
+
             List<List<String>> available = inside.run("SELECT name, version FROM pg_available_extension_versions");
             blueprint.extensions().forEach((extension, wanted) -> {
                 String schema = wanted.schema();
@@ -149,6 +149,8 @@ public final class Server implements AutoCloseable {
                                     .orElse(""));
                 }
             });
+            // Only now, since the scripts of extensions call functions that it replaces.
+            inside.run(ServerProcess.resource("template.sql"));
             inside.run("CALL close_to_users(%s)".formatted(literal(ClosedNames.REVOKED.pattern())));
             return new Template(
                     name,
