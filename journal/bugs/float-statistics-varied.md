@@ -10,6 +10,6 @@
 
 **Test.** `ExactFloatSumsTest.aStatisticEqualsItselfWhateverTheOrderOfItsRows`.
 
-**Left.** The companion still adds floats in the order of its scans. `CompanionIT.twoReadingsOfASumOfFloatsAgree` is marked as an intermittent `@KnownBug`, and has not been seen to fail.
+**The companion** had [the same fault](companion-sums-varied.md).
 
 **Cost.** DuckDB keeps 18 sums for `stddev` in place of 8, and 48 for `corr` in place of 20. Squares above 9e18, and errors below 4e-22, go to its integers of any length. Java makes two more checked additions for each term. The time was not measured.

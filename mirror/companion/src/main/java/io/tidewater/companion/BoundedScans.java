@@ -12,6 +12,7 @@ import io.tidewater.pgsql.SqlState;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The scans of one statement, held to its limit of rows and to the characters that its collations are proven on. */
@@ -35,12 +36,14 @@ final class BoundedScans implements Scans {
     }
 
     private final Asker asker;
+    private final UnaryOperator<String> inOrder;
     private final Set<Collation> partlyProven;
     private final long maxRows;
     private long rows;
 
-    BoundedScans(Asker asker, Excerpt excerpt, long maxRows) {
+    BoundedScans(Asker asker, Excerpt excerpt, boolean viewsAddUp, long maxRows) {
         this.asker = asker;
+        inOrder = scan -> excerpt.inOrder(scan, viewsAddUp);
         this.maxRows = maxRows;
         partlyProven = excerpt.partlyProven();
     }
@@ -48,7 +51,7 @@ final class BoundedScans implements Scans {
     @Override
     public Opened open(String query, List<@Nullable String> parameters) {
         try {
-            return asker.scan(query, parameters);
+            return asker.scan(inOrder.apply(query), parameters);
         } catch (PgException e) {
             throw e.state() == SqlState.FEATURE_NOT_SUPPORTED && query.endsWith(")") ? new ConditionRefused(e) : e;
         }

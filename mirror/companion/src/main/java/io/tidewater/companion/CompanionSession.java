@@ -70,6 +70,9 @@ public final class CompanionSession implements AutoCloseable {
     private final Companion companion;
     private final Lease lease;
 
+    /** Whether it has ever created a view that may add rows up. */
+    private boolean viewsAddUp;
+
     public CompanionSession(Companion companion) {
         this.companion = companion;
         lease = new Lease(companion);
@@ -251,7 +254,12 @@ public final class CompanionSession implements AutoCloseable {
         }
         requireOwnViews(asker, text);
         String setup = Setup.statements(asker, excerpt, !temporaryViewsIn(text).isEmpty());
-        var scans = new BoundedScans(asker, excerpt, companion.limits().scannedRows());
+        viewsAddUp |= writes && text.words().anyMatch(index -> text.isKeyword(index, "view")) && excerpt.addsUp();
+        var scans = new BoundedScans(
+                asker,
+                excerpt,
+                viewsAddUp && !temporaryViewsIn(text).isEmpty(),
+                companion.limits().scannedRows());
         excerpt.tokens().forEach(token -> scans.admit(token.text()));
         return lease.use(key, asker::check, workspace -> {
             String role = Setup.role(asker.client());

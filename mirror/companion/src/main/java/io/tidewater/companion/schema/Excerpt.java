@@ -68,6 +68,7 @@ public final class Excerpt {
     final TypeDeclarations types = new TypeDeclarations(this);
     final CollationDeclarations collations;
     final Equipment equipment;
+    final ScanOrder order = new ScanOrder();
 
     private final RelationDeclarations relations;
     private final FunctionDeclarations functions = new FunctionDeclarations(this);
@@ -183,6 +184,28 @@ public final class Excerpt {
                                 .formatted(name));
             }
         });
+    }
+
+    /** Whether its answer may depend on the {@link ScanOrder}. */
+    public boolean addsUp() {
+        return texts.stream().anyMatch(ScanOrder::mattersTo);
+    }
+
+    /**
+     * What to ask the mirror for a scan. A table that only feeds functions which add up other rows is not sorted, so that a LIMIT still stops its scan.
+     *
+     * @param viewsAddUp whether a temporary view that the statement reads may do so
+     */
+    public String inOrder(String scan, boolean viewsAddUp) {
+        if (!viewsAddUp && !addsUp()) {
+            return scan;
+        }
+        SqlText text = SqlText.of(scan);
+        return viewsAddUp
+                        || ScanOrder.mattersTo(texts.getFirst())
+                        || definitionsMention(ScanOrder.relationOf(text).name())
+                ? order.sorted(text)
+                : scan;
     }
 
     /** Those of the statement and of all that it may call or compute. */

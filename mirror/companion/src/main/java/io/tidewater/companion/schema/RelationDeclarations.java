@@ -3,6 +3,7 @@ package io.tidewater.companion.schema;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
@@ -20,6 +21,7 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -155,6 +157,15 @@ final class RelationDeclarations {
             columns.add(identifier(column.name) + " "
                     + type.map(it -> it + collation(column, needs)).orElse("text"));
         }
+        List<String> key = attributes.stream()
+                .filter(column -> relation instanceof Relation.Table table
+                        && table.primaryKey().contains(column.id))
+                .map(Attribute::name)
+                .toList();
+        excerpt.order.add(
+                name,
+                Collections.disjoint(key, closed) ? key : List.of(),
+                attributes.stream().collect(toMap(Attribute::name, Attribute::type)));
         String sql = """
                 CREATE FOREIGN TABLE %1$s (%2$s) SERVER mirror OPTIONS (schema_name %3$s, table_name %4$s);
                 CREATE VIEW %5$s WITH (security_barrier) AS TABLE %1$s %6$s;

@@ -9,7 +9,6 @@ import com.google.common.base.Equivalence;
 import com.google.common.base.Splitter;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
@@ -214,10 +213,6 @@ class CompanionIT {
     }
 
     @Test
-    @KnownBug(
-            value = "The companion adds floats in the order in which a scan delivers them",
-            failsWith = "two sums",
-            intermittent = true)
     void twoReadingsOfASumOfFloatsAgree() throws SQLException {
         try (Connection live = cluster.mirror("live")) {
             assertThat(rows(live, """

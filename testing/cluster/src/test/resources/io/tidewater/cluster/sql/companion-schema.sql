@@ -4,6 +4,7 @@ CREATE EXTENSION tablefunc;
 CREATE SCHEMA ext;
 CREATE EXTENSION pg_trgm SCHEMA ext;
 CREATE EXTENSION ltree;
+CREATE EXTENSION earthdistance SCHEMA ext CASCADE;
 CREATE EXTENSION dblink;
 CREATE TYPE mood AS ENUM ('sad', 'fine', 'glad');
 CREATE TYPE place AS (city text, zip int);
@@ -90,3 +91,4 @@ CREATE FUNCTION count_events() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) F
 CREATE FUNCTION count_lasting_events() RETURNS bigint LANGUAGE sql SECURITY DEFINER SET search_path = public, pg_temp AS 'SELECT count(*) FROM events';
 CREATE FUNCTION count_bound_events() RETURNS bigint RETURN (SELECT count(*) FROM events);
 CREATE VIEW event_count AS SELECT count_events();
+CREATE TABLE tides AS SELECT id, sin(id) * 1e6 AS height, (id % 7)::text AS place FROM generate_series(1, 300000) id; ALTER TABLE tides ADD PRIMARY KEY (id), SET (parallel_workers = 0);
