@@ -12,4 +12,5 @@
 
 **Failed try.** Always taking the declared collation gave 78 differences in 1,200 answers. Once PostgreSQL has inlined a function, it compares by the declared collation but sorts and groups by the body's.
 
-**Left.** The collations of a view's columns are not recorded, so `SETOF` a view still has the body's.
+**`SETOF` a view** kept the body's collations at first, since those of a view's columns are not mirrored. They are now derived from its query, and the call is refused if that cannot be translated.
+`FunctionsIT.aViewsRowsThatAFunctionMakesHaveThatViewsCollations` was the known bug's test. It now waits until its new collation is known, which had made it fail too.

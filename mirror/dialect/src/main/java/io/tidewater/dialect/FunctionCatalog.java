@@ -20,6 +20,9 @@ public interface FunctionCatalog {
     /** The present columns of the table or view with an oid, if it is mirrored. */
     Optional<List<ResultColumn>> columnsOf(long relation);
 
+    /** @throws PgException if the view with this oid cannot be read */
+    Optional<Relation.SourceView> view(long oid);
+
     /**
      * What the names that are bound in a function mean now.
      *

@@ -197,6 +197,11 @@ public final class Analysis {
                 catalog.sourceFunctions().orElseThrow().ofWriters());
     }
 
+    /** The same for learning about a text of the source's. Its plans must never run, since nothing checks the grants that they need. */
+    Analysis aside() {
+        return apart(conventions, catalog);
+    }
+
     private Analysis apart(Conventions others, Catalog names) {
         var writer = new Analysis(List.of(), LiteralOperands.none(), others, names);
         writer.columnTypes.addAll(columnTypes);

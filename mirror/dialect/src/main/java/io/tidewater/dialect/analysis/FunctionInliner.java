@@ -256,7 +256,7 @@ final class FunctionInliner {
         for (NamedValue value : given) {
             NamedValue column = types.assign(value, call.columns().get(columns.size()));
             Expr checked = types.checkedResult(call, columns.size(), column.value());
-            Expr collated = call.collated(columns.size(), checked);
+            Expr collated = call.collated(analysis, columns.size(), checked);
             if (Derivation.of(collated).collation() != Derivation.of(checked).collation()
                     && call.mayBePulledUp()
                     && !analysis.policies.areOpen()) {

@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import com.google.common.collect.Streams;
 import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.function.Polymorphism;
 import io.tidewater.dialect.function.SourceOverloads;
@@ -134,15 +135,22 @@ record Invocation(
         return (collatable().isEmpty() ? Derivation.of(result.type()) : Derivation.of(collatable())).mark(result);
     }
 
-    /** A field of a row has the collation of its declaration. That of a view's column is taken to be the body's. */
-    Expr collated(int place, Expr field) {
+    /** A field of a row has the collation of its declaration.  */
+    Expr collated(Analysis analysis, int place, Expr field) {
         OptionalLong declared = columns.get(place).collation();
         if (!returnsRows || !field.type().isCollatable()) {
             return collated(field);
         } else if (declared.isPresent()) {
             return Derivation.implicit(declared.getAsLong()).mark(field);
         } else if (sql.result().fields().isEmpty()) {
-            return field;
+            Relation.SourceView view = analysis.catalog
+                    .sourceFunctions()
+                    .flatMap(all -> all.view(sql.result().relation()))
+                    .orElse(null);
+            return view == null
+                    ? field
+                    : Derivation.implicit(analysis.views.collationsOf(view).get(place))
+                            .mark(field);
         } else if (sql.result().fields().get().get(place).refined()
                 || !Derivation.of(collated(field)).equals(Derivation.of(field.type()))) {
             throw PgException.unsupported("a field of a result whose collation comes from its type or an argument");

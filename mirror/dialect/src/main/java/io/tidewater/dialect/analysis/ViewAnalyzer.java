@@ -4,6 +4,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.syntax.Parser;
@@ -15,8 +16,10 @@ import io.tidewater.table.schema.SourceFunction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -46,7 +49,11 @@ final class ViewAnalyzer {
 
     private final Set<Relation> guarded = new LinkedHashSet<>();
 
+    private final Map<Relation.Name, List<Long>> collations = new HashMap<>();
     private int expansions;
+
+    /** Whether it only derives collations. A view may call a function that returns its own rows. */
+    private boolean isAside;
 
     ViewAnalyzer(Analysis analysis) {
         this.analysis = analysis;
@@ -141,6 +148,7 @@ final class ViewAnalyzer {
                                 analysis.readers.noteRead(view, List.of());
                                 return query.get();
                             }));
+            collations.put(new Relation.Name(view.schema(), view.name()), collationsOf(rows));
             return view.barrier() ? fenced(rows).refolded(_ -> Folding.NEVER) : rows;
         } catch (PgException e) {
             throw outside(e, reason -> Relation.SourceView.refusal(view.name(), reason))
@@ -148,6 +156,30 @@ final class ViewAnalyzer {
         } finally {
             open.pop();
         }
+    }
+
+    /** Those of its columns. They are not mirrored, so they are derived as the source derived them. */
+    List<Long> collationsOf(Relation.SourceView view) {
+        return collations.computeIfAbsent(new Relation.Name(view.schema(), view.name()), _ -> {
+            PgException refusal =
+                    PgException.unsupported("returning the rows of a view whose collations cannot be told");
+            if (isAside) {
+                throw refusal;
+            }
+            ViewAnalyzer aside = analysis.aside().views;
+            aside.isAside = true;
+            try {
+                return collationsOf(aside.rows(view, -1));
+            } catch (PgException e) {
+                throw e.state() == SqlState.FEATURE_NOT_SUPPORTED || e.code().startsWith("42") ? refusal : e;
+            }
+        });
+    }
+
+    private static List<Long> collationsOf(Input rows) {
+        return rows.names().columns().stream()
+                .map(column -> Derivation.of(column.value()).collation())
+                .toList();
     }
 
     /**

@@ -108,6 +108,11 @@ final class MirroredFunctions {
             }
 
             @Override
+            public Optional<Relation.SourceView> view(long oid) {
+                return views.viewOf(oid);
+            }
+
+            @Override
             public List<Relation.Bound> inputs(SourceFunction function) {
                 SourceView.Definition definition = function.body().orElseThrow().definition();
                 if (!views.hasRowTypesOf(definition, newest::function)) {

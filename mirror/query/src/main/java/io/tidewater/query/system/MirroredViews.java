@@ -224,6 +224,10 @@ public final class MirroredViews {
                 .or(() -> table(oid).map(table -> new Mirrored(table, false).rowType()));
     }
 
+    Optional<Relation.SourceView> viewOf(long oid) {
+        return Optional.ofNullable(byOid.get(oid)).map(this::relation);
+    }
+
     private Relation.Bound bind(SourceView view, SourceView.Input input) {
         return bind(input, reason -> refusal(view, reason), () -> outdated(view));
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
@@ -174,7 +173,6 @@ class FunctionsIT {
     }
 
     @Test
-    @KnownBug(value = "The collations of a view's columns are not recorded", failsWith = "by the view's collation")
     void aViewsRowsThatAFunctionMakesHaveThatViewsCollations() throws SQLException {
         change("""
                 CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
@@ -182,6 +180,9 @@ class FunctionsIT {
                 CREATE FUNCTION made_logins() RETURNS SETOF logins LANGUAGE sql AS $$ SELECT 'Ann' COLLATE caseless $$""");
         String query = "SELECT count(*) FROM made_logins() WHERE login = 'ann'";
         try {
+            Eventually.until(
+                    "the collation is examined",
+                    () -> !(outcome(live, "SELECT 'a' COLLATE caseless = 'A'") instanceof String));
             assertThat(outcome(live, query)).as("by the view's collation").isEqualTo(outcome(source, query));
         } finally {
             change("DROP VIEW logins CASCADE; DROP COLLATION caseless");
