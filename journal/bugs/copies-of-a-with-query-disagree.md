@@ -19,4 +19,5 @@ Over 450,000 rows on a loaded machine, `sum` of floats took 1 s, `stddev` 3 to 4
 **Tried to break it.** A tester (a model) found that [a fallback lost its place](fallback-arm-was-sorted-by-value.md), and that `corr` got `53200` with a heap of 1 GB.
 Each sum of a statistic's pieces now sorts only its own values, and that query is answered. A `MATERIALIZED` query is not sorted if its only reader is outside any further subquery.
 
-**Not covered.** Rows that are alike in all that a step reads can still swap places between two windows of different orders.
+**Rows that are alike** in all that a step reads still swapped places between two windows of different orders: a join of the two readers found from 2,587 to 160,713 of 375,000 rows.
+Without primary keys such a copy is now refused, and so goes to the companion. `DifferentialTest.windowsThatCouldPairAlikeRowsOtherwiseInEachCopyAreRefused` tests it.

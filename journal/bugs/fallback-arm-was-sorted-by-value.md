@@ -33,3 +33,6 @@ Five cases of `DifferentialTest.aCorrelatedLimitTakesArmsAndSetsAsTheyAreNested`
 The tester's generator went from 89 differences in 878 queries to 3 in 2,509. Two made sets from equal rows of a table with no key, whose elements mix. One had an uncorrelated `OFFSET`, for which the arms have no order.
 
 **A new tester (a model) tried the code at `94f2e61d`.** About 2,900 generated correlated limits over shared, materialized and lateral unions agreed on 15 and 18. With a set or `row_number() OVER ()` between union and limit, 89 of 878 differed. 66 float aggregates in `nullif` and `greatest` agreed, on 60 rows only, so races between threads were not tried. Tests are stricter: the known bug's query is now an ordinary case; `JudgeTest` was only reformatted.
+
+**An uncorrelated limit** took the second arm first if its select list had a correlated subquery, which the engine makes a join. `Shuffles` now counts a union's arms as an order that such a select loses, at the cost of a sort.
+`DifferentialTest.anUncorrelatedLimitTakesTheArmsInTurn` tests it. A first try sorted under every limit over a union. It was dropped, since the engine kept the arms in turn in all of 29 other forms on 1.5 million rows.

@@ -579,6 +579,34 @@ class DifferentialTest {
                 FROM generate_series(0, 3) x""");
     }
 
+    /** The first arm takes far longer than the second. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT true FROM crowd WHERE id = 7 UNION ALL SELECT false LIMIT 1",
+                "SELECT n > (SELECT min(id) FROM pairs WHERE id <= n) FROM (SELECT count(*) AS n FROM crowd UNION ALL SELECT 1) u LIMIT 1",
+                "SELECT n = (SELECT min(id) FROM pairs WHERE id <= n) FROM (SELECT count(*) AS n FROM crowd UNION ALL SELECT 1) u OFFSET 1"
+            })
+    void anUncorrelatedLimitTakesTheArmsInTurn(String query) throws SQLException {
+        Corpus.execute(mirror.duck, "SET preserve_insertion_order = false"); // As in the heavy lane.
+        try {
+            holdsOfACrowd("SELECT (" + query + ") FROM generate_series(0, 3)");
+        } finally {
+            Corpus.execute(mirror.duck, "RESET preserve_insertion_order");
+        }
+    }
+
+    @Test
+    void windowsThatCouldPairAlikeRowsOtherwiseInEachCopyAreRefused() {
+        assertThat(mirror.answer(Probe.of("""
+        SELECT (WITH w AS (SELECT row_number() OVER (ORDER BY n) AS up, row_number() OVER (ORDER BY n DESC) AS down
+                           FROM (SELECT count(*) AS n FROM orders WHERE customer_id = c.id GROUP BY status) s)
+                SELECT count(*) FROM w p JOIN w q USING (up, down)) FROM customers c"""), ZoneOffset.UTC))
+                .isInstanceOfSatisfying(
+                        Answer.Failure.class,
+                        failure -> assertThat(failure.sqlState()).isEqualTo("0A000"));
+    }
+
     private static void holdsOfACrowd(String query) {
         String crowd = "(SELECT id, id % 4 AS a, id % 7 AS b FROM generate_series(1, 150000) id GROUP BY id) c";
 

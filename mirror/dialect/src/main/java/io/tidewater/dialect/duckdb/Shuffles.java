@@ -3,11 +3,12 @@ package io.tidewater.dialect.duckdb;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.syntax.Query.SetOperator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Finds where the engine loses the order of a set, a list or an ordered subquery. Other rows need no sort, and so stream. */
+/** Finds where the engine loses the order of a set, a list, a union's arms or an ordered subquery. Other rows need no sort, and so stream. */
 final class Shuffles {
     private Shuffles() {}
 
@@ -23,7 +24,8 @@ final class Shuffles {
     static boolean happenIn(Plan rows) {
         return feeds(rows, step -> switch (step) {
             case Plan.Join join -> feeds(join, Shuffles::givesOrder);
-            case Plan.Select select -> feeds(select.from(), Shuffles::givesOrder) && !select.keepsOrder();
+            case Plan.Select select ->
+                feeds(select.from(), input -> givesOrder(input) || isUnionAll(input)) && !select.keepsOrder();
             default -> false;
         });
     }
@@ -37,6 +39,10 @@ final class Shuffles {
                         || select.expressions().stream().anyMatch(Core::returnsSet);
             default -> false;
         };
+    }
+
+    private static boolean isUnionAll(Plan step) {
+        return step instanceof Plan.Combination union && union.operator() == SetOperator.UNION && union.all();
     }
 
     private static boolean isRecursion(Plan step) {

@@ -84,6 +84,7 @@ final class Ties {
     }
 
     static Plan.Select broken(Plan.Select select, Arms.Tables tables) {
+        refuseLoosePairs(select);
         Plan.Arrangement cut = select.arrangement();
         boolean sorts = chooses(cut) && !isOneStream(select);
         Arms arms = sorts || select.expressions().stream().anyMatch(each -> each.contains(Aggregate.class::isInstance))
@@ -106,6 +107,28 @@ final class Ties {
         return select.reading(arms.rows())
                 .projecting(outputs)
                 .arranged(new Plan.Arrangement(cut.distinctOn(), order, cut.limit(), cut.offset()));
+    }
+
+    /** Rows that are alike in all that is read can swap places between two sorts. */
+    private static void refuseLoosePairs(Plan.Select select) {
+        long sorts = select.expressions().stream()
+                .flatMap(value -> value.parts().stream())
+                .filter(Ties::showsOrder)
+                .flatMap(call -> Stream.ofNullable(((Aggregate) call).clauses().window())
+                        .filter(window -> ((Aggregate) call).function().ignoresFrame()
+                                || window.frame().unit() == Unit.ROWS))
+                .map(Aggregate.Window::keys)
+                .distinct()
+                .count();
+        if (sorts > 1 && !hasKeys(select.from())) {
+            throw PgException.unsupported("numbering rows without a key in several orders in this correlated subquery");
+        }
+    }
+
+    private static boolean hasKeys(Plan from) {
+        return from instanceof Plan.Join
+                ? from.inputs().stream().allMatch(Ties::hasKeys)
+                : primaryKeys(from).findAny().isPresent();
     }
 
     /** All its aggregates take the rows in one order, so that the lists which they collect still match. */
