@@ -18,7 +18,7 @@ We also answered sets under `AND`, `OR`, `NOT`, `IS TRUE` and `COALESCE`, and in
 
 **Failed try.** The first fix looked for nulls in the translated expression. That has no trace of subqueries' constants, and spells `concat_ws(NULL, a)` as a strict call.
 
-**Left.** A parameter that is null cancels no set, which in PostgreSQL depends on the plan. A cancelled set in `WHERE` or `COALESCE`, and a set compared with a subquery, are answered where PostgreSQL rejects them.
+**A cancelled set** in `WHERE`, `CASE`, `COALESCE` or an aggregate, and a set compared with a subquery, were at first answered where PostgreSQL rejects them. The analyzer now counts the sets that it cancels. The last lines of `corpus/errors.sql` have those.
 
 **Tried to break it.** 316 everyday uses of `unnest`, `generate_series` and `jsonb_array_elements` over outer joins, subqueries, unions and views were put to PostgreSQL 18 and a real cluster.
 None was refused and none had wrong rows. `unnest(a) IN ('x', n)` [was answered](set-in-a-list-was-answered.md) where PostgreSQL rejects it.

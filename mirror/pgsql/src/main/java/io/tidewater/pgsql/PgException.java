@@ -74,6 +74,10 @@ public final class PgException extends RuntimeException {
         return new PgException(state, code, getMessage(), detail, text, position, getCause());
     }
 
+    public PgException withCause(Throwable other) {
+        return new PgException(state, code, getMessage(), detail, hint, position, other);
+    }
+
     /** Points the client at a place in the statement; {@code offset} counts chars from 0. */
     public PgException at(int offset) {
         return new PgException(state, code, getMessage(), detail, hint, offset + 1, getCause());

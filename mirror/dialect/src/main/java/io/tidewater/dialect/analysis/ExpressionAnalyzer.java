@@ -50,6 +50,9 @@ final class ExpressionAnalyzer {
     private final List<Expr> aggregates = new ArrayList<>();
     private final Function<Node, Optional<Expr>> groupKeys;
 
+    /** How many a constant null has cancelled. PostgreSQL checks where a set stands before it does that. */
+    private int cancelledSets;
+
     ExpressionAnalyzer(Analysis analysis, Scope scope) {
         this(analysis, scope, _ -> Optional.empty());
     }
@@ -71,7 +74,11 @@ final class ExpressionAnalyzer {
     /** PostgreSQL computes constants while it plans, and so fails on one even if no row would have come to it. */
     Expr analyze(Node node) {
         int before = aggregates.size();
+        int cancelledBefore = cancelledSets;
         Expr value = groupKeys.apply(node).orElseGet(() -> planned(meaning(node)));
+        if (cancelledSets > cancelledBefore && (value instanceof Aggregate || SetArguments.areForbiddenIn(node))) {
+            throw setsNotAllowed("this expression");
+        }
         folder.note(node, value);
         // An aggregate whose value is not needed still makes one row of many.
         return aggregates.size() > before && scope.arguments() == null && !Aggregation.isNeededBy(value)
@@ -198,7 +205,11 @@ final class ExpressionAnalyzer {
 
     /** An expression in a clause that sees one row at a time. */
     Expr perRow(Node node, String clause) {
+        int cancelledBefore = cancelledSets;
         Expr value = analyze(node);
+        if (cancelledSets > cancelledBefore) {
+            throw setsNotAllowed(clause);
+        }
         if (scope.arguments() != null && value.contains(Aggregate.class::isInstance)) {
             throw PgException.unsupported("an aggregate in an argument of a function that reads the catalog")
                     .withHint("Compute the aggregate in a subquery.");
@@ -226,7 +237,9 @@ final class ExpressionAnalyzer {
 
     /** See {@link SetArguments}. Within a definition, the call that it defines decides. */
     Expr keepingRows(String name, List<Node> arguments, Expr result) {
-        return scope.arguments() == null ? SetArguments.apply(functions, folder, name, arguments, result) : result;
+        return scope.arguments() == null
+                ? SetArguments.apply(functions, folder, name, arguments, result, () -> cancelledSets++)
+                : result;
     }
 
     /** The columns of an item in a select list. */
@@ -313,9 +326,12 @@ final class ExpressionAnalyzer {
 
     static void refuseSets(Expr value, String clause) {
         if (Core.returnsSet(value)) {
-            throw new PgException(
-                    SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause);
+            throw setsNotAllowed(clause);
         }
+    }
+
+    private static PgException setsNotAllowed(String clause) {
+        return new PgException(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause);
     }
 
     private List<Expr> conditions(List<Node> terms, String place) {
@@ -336,9 +352,11 @@ final class ExpressionAnalyzer {
 
     private Expr field(Node.FieldOf field) {
         return FromNamespace.find(fields(field.row()), field.field())
-                .orElseThrow(() -> new PgException(
-                        SqlState.UNDEFINED_COLUMN,
-                        "could not identify column \"" + field.field() + "\" in record data type"))
+                .orElseThrow(() -> SourceCall.mayTakeRow(analysis, field.field())
+                        ? SourceCall.calledAsColumn(field.field())
+                        : new PgException(
+                                SqlState.UNDEFINED_COLUMN,
+                                "could not identify column \"" + field.field() + "\" in record data type"))
                 .value();
     }
 

@@ -186,6 +186,9 @@ final class PredicateAnalyzer {
         };
         Expr any;
         if (test.set() instanceof Node.Subquery(Query query)) {
+            if (value.stream().anyMatch(Core::returnsSet)) {
+                throw new PgException(SqlState.DATATYPE_MISMATCH, "row comparison operator must not return a set");
+            }
             // The engine's own gets arrays wrong that follow a null.
             any = comparison.isPresent()
                             && value.size() == 1

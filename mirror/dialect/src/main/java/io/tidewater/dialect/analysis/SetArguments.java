@@ -19,7 +19,13 @@ final class SetArguments {
     private SetArguments() {}
 
     /** The result of the function or operator of this name, so that it makes as many rows as in PostgreSQL. */
-    static Expr apply(Functions functions, ConstantFolder folder, String name, List<Node> written, Expr result) {
+    static Expr apply(
+            Functions functions,
+            ConstantFolder folder,
+            String name,
+            List<Node> written,
+            Expr result,
+            Runnable onCancel) {
         List<Expr> arguments =
                 written.stream().map(folder::meaning).filter(Objects::nonNull).toList();
         Set<Expr> given = sets(arguments);
@@ -32,6 +38,7 @@ final class SetArguments {
         if (!ConstantFolder.isStrict(name, written.size(), result.type())) {
             return whole;
         } else if (written.stream().map(folder::of).anyMatch(Folding::isNull)) {
+            onCancel.run();
             return Expr.nothing(result.type());
         }
         List<Expr> doubts = written.stream()
@@ -41,6 +48,15 @@ final class SetArguments {
                 .map(Core::isNull)
                 .toList();
         return doubts.isEmpty() ? whole : refusing(functions, Core.or(doubts), whole);
+    }
+
+    static boolean areForbiddenIn(Node node) {
+        return switch (node) {
+            case Node.And _, Node.Or _, Node.Not _, Node.IsTruth _, Node.Case _ -> true;
+            case Node.Quantified test -> test.set() instanceof Node.Subquery;
+            case Node.Call call -> call.bareName().equals("coalesce");
+            default -> false;
+        };
     }
 
     /** The same value, whose sets fail for a row that meets the condition, even if they are empty. */

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.FunctionCatalog;
+import io.tidewater.dialect.function.Polymorphism;
 import io.tidewater.dialect.function.Rivals;
 import io.tidewater.dialect.function.SourceOverloads;
 import io.tidewater.dialect.function.SourceOverloads.Argument;
@@ -27,6 +28,25 @@ import java.util.stream.Stream;
  * @param match empty if one of PostgreSQL's functions takes the call
  */
 record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
+    private static final Set<String> OF_ANY_ROW = Set.of(
+            "any_value",
+            "array_agg",
+            "concat",
+            "count",
+            "json_agg",
+            "json_build_array",
+            "jsonb_agg",
+            "jsonb_build_array",
+            "num_nonnulls",
+            "num_nulls",
+            "pg_column_size",
+            "pg_typeof",
+            "quote_literal",
+            "quote_nullable",
+            "row_to_json",
+            "to_json",
+            "to_jsonb");
+
     private static final String PG_CATALOG = "pg_catalog";
 
     /** These are syntax, whatever functions there are. */
@@ -58,21 +78,31 @@ record SourceCall(List<Expr> values, Optional<SourceOverloads.Match> match) {
     /** At the source {@code t.f} may mean {@code f(t)}. */
     static void refuseAsColumn(ExpressionAnalyzer site, Node.Name name) {
         String last = name.parts().getLast();
-        if (name.parts().size() == 2
-                && site.analysis.catalog.sourceFunctions().stream()
-                        .flatMap(all -> all.named(last).stream())
-                        .flatMap(function ->
-                                function.signature().parameters().stream().limit(1))
-                        .anyMatch(first -> first.type().relation() != 0)
+        if (name.parts().size() > 1
+                && mayTakeRow(site.analysis, last)
                 && site.scope
-                        .findTable(name.parts().subList(0, 1))
+                        .findTable(name.parts().subList(0, name.parts().size() - 1))
                         .filter(table ->
                                 FromNamespace.find(table.columns(), last).isEmpty())
                         .isPresent()) {
-            throw PgException.unsupported("calling " + last + " as a column")
-                    .withHint("Write %s(%s).".formatted(last, name.parts().getFirst()))
-                    .at(name.offset());
+            throw calledAsColumn(last).at(name.offset());
         }
+    }
+
+    static PgException calledAsColumn(String function) {
+        return PgException.unsupported("calling " + function + " as a column")
+                .withHint("Write %s(t) for t.%<s.".formatted(function));
+    }
+
+    /** Whether some function of this name may take a whole row as its only argument. */
+    static boolean mayTakeRow(Analysis analysis, String name) {
+        return OF_ANY_ROW.contains(name)
+                || analysis.catalog.sourceFunctions().stream()
+                        .flatMap(all -> all.named(name).stream())
+                        .flatMap(function ->
+                                function.signature().parameters().stream().limit(1))
+                        .anyMatch(first -> first.type().relation() != 0
+                                || Polymorphism.isPolymorphic(first.type().name()));
     }
 
     /** Whether whichever function takes the call is one of the source's own, and returns a set of single values. */

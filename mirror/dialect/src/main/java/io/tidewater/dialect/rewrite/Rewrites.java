@@ -9,7 +9,7 @@ import java.util.function.UnaryOperator;
 public final class Rewrites {
     /** In order. A pass keeps the query's slots, and its answer. */
     private static final List<UnaryOperator<Plan.Select>> PASSES =
-            List.of(OuterJoinReduction::apply, Barriers::apply, GuardedCasts::apply, SharedEqualities::apply);
+            List.of(OuterJoinReduction::apply, Barriers::apply, GuardedOperands::apply, SharedEqualities::apply);
 
     private Rewrites() {}
 

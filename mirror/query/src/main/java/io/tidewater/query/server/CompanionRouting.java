@@ -20,8 +20,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of a session's statements go to the companion: those that use a temporary table, and those that the dialect
- * cannot translate. No refusal is got around that way, since the companion gets its rows through the dialect too.
+ * Decides which of a session's statements go to the companion: those that use a temporary table, those that the dialect
+ * cannot translate, and those that fail on a value which PostgreSQL may skip.
+ * No refusal is got around that way, since the companion gets its rows through the dialect too.
  */
 final class CompanionRouting {
     /** The dialect follows this version. Under a later one, what it takes for a mistake may be none. */
@@ -31,7 +32,11 @@ final class CompanionRouting {
             SqlState.SYNTAX_ERROR,
             SqlState.UNDEFINED_FUNCTION,
             SqlState.CANNOT_COERCE,
+            SqlState.DATETIME_FIELD_OVERFLOW,
             SqlState.INVALID_PARAMETER_VALUE);
+
+    /** The class of cancels, time-outs and shutdowns. */
+    private static final String INTERVENTIONS = "57";
 
     private final boolean isOn;
     private final CompanionSession session;
@@ -166,8 +171,21 @@ final class CompanionRouting {
             } catch (PgException e) {
                 if (mayBeAnswered(e) && Command.parse(sql).queryInside().isPresent()) {
                     return explaining(e, () -> inCompanion(parameters));
+                } else if (DataErrors.isDoubted(e)) {
+                    return despite(e, parameters);
                 }
                 throw e;
+            }
+        }
+
+        /** The mirror's error stands unless the companion has an answer. */
+        private Result despite(PgException error, Values parameters) {
+            try {
+                return inCompanion(parameters);
+            } catch (Declined _) {
+                throw error;
+            } catch (PgException e) {
+                throw e.code().startsWith(INTERVENTIONS) ? e : error;
             }
         }
 

@@ -185,7 +185,8 @@ final class Forwarder {
                 running.noteWorkOfOwner(workNanos, small);
                 yield Optional.of(engine.open(rows, running));
             }
-            case OwnerReply.Failure(var error) -> throw error;
+            case OwnerReply.Failure(var error) ->
+                throw DataErrors.judged(error, run.query().plan());
             case Declined reason -> {
                 if (reason == Declined.POSITION_PASSED) {
                     run.query().scope().moveOn();

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * The first line that fits is taken. A query is handed over only to a later line, and before any of its rows has left.
  */
 final class Router {
-    private static final String DATA_EXCEPTIONS = "22";
 
     /** What EXPLAIN says. */
     record Description(String route, String maintained) {}
@@ -95,8 +94,12 @@ final class Router {
 
     Answer answer(BoundQuery query) {
         maintained.noteQuery();
-        BoundQuery settled = settled(query);
-        return answer(settled, route(settled));
+        try {
+            BoundQuery settled = settled(query);
+            return answer(settled, route(settled));
+        } catch (PgException e) {
+            throw DataErrors.judged(e, query.plan());
+        }
     }
 
     /** Computes first the few values that decide what its scans read. */
@@ -149,8 +152,7 @@ final class Router {
 
     /** A refusal, or an error in a value that another order of the conditions never computes. */
     private static boolean dependsOnExecutor(PgException failure) {
-        return failure.state() == SqlState.FEATURE_NOT_SUPPORTED
-                || failure.code().startsWith(DATA_EXCEPTIONS);
+        return failure.state() == SqlState.FEATURE_NOT_SUPPORTED || DataErrors.include(failure);
     }
 
     /**

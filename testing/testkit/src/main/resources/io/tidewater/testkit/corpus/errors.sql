@@ -146,3 +146,8 @@ SELECT unnest(ARRAY[a, b]) IN (1, id) FROM pairs
 SELECT unnest(ARRAY[a, b]) NOT IN (1, 2, id) FROM pairs
 SELECT id IN (1, 2, unnest(ARRAY[a, b])) FROM pairs
 SELECT id IN (a, generate_series(1, 2)) FROM pairs
+SELECT generate_series(1, 2) IN (SELECT 1)
+SELECT coalesce(generate_series(1, 2) + NULL, 1)
+SELECT 1 WHERE generate_series(1, 2) + NULL IS NULL
+SELECT CASE WHEN id > 0 THEN generate_series(1, 2) + NULL END FROM pairs
+SELECT count(generate_series(1, 2) + NULL)

@@ -229,3 +229,10 @@ SELECT * FROM (SELECT id, sum(sum(id::float8)) OVER (ORDER BY id) FROM pairs GRO
 SELECT p.id, t.* FROM pairs p, LATERAL (SELECT id, sum(id::float8) OVER (ORDER BY id) FROM pairs WHERE id <= p.id) t WHERE t.id = 4
 SELECT percentile_cont('{-Infinity,0.1,Infinity}'::float8[]) WITHIN GROUP (ORDER BY id) FILTER (WHERE false) FROM pairs
 SELECT percentile_disc(2) WITHIN GROUP (ORDER BY id) FROM pairs WHERE id < -1000 GROUP BY a
+SELECT id % 5 FROM orders GROUP BY 1 HAVING sum(id % 5) > 0 AND sum(total) / sum(id % 5) > 1
+SELECT line FROM items GROUP BY 1 HAVING sum(line - 1) > 0 AND sum(price) / sum(line - 1) > 1
+SELECT line FROM items GROUP BY 1 HAVING sum(line - 1) = 0 OR sum(price) % sum(line - 1) > 1
+SELECT line FROM items GROUP BY 1 HAVING sum(line - 1) > 0 AND sum(qty)::float8 / sum(line - 1) > 1 AND ln(sum(line - 1)) > 1
+SELECT line FROM items GROUP BY 1 HAVING sum(line - 2) >= 0 AND sqrt(sum(line - 2)::numeric) > 1
+SELECT count(*) FROM (SELECT sum(price) / sum(line - 1) AS r FROM items GROUP BY line HAVING sum(line - 1) > 0) x WHERE r > 1
+SELECT count(*) FROM (SELECT price / (qty - line) AS r FROM items WHERE qty - line > 0) x WHERE r > 1

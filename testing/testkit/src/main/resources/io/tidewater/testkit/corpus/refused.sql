@@ -18,7 +18,6 @@ SELECT booked, booked @> at, days * days FROM tickets, events WHERE events.id < 
 SELECT width_bucket(seats, ARRAY[5, 1, 10]), width_bucket(seats, '{}'::int[]) FROM accounts
 SELECT flags || '1' FROM tickets
 SELECT to_char(12345.67::real, '99999.99')
-SELECT id FROM accounts WHERE seats + 0 <> 0 AND discount / seats > 2
 SELECT regexp_match('aaa', '(a+)+')
 SELECT regexp_match('aab', '(\w*)*')
 SELECT regexp_match(',b.abbb,', '(?:(b))*$')

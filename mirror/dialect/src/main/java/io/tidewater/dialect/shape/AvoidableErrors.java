@@ -1,0 +1,35 @@
+package io.tidewater.dialect.shape;
+
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells the queries that can fail here on a value which PostgreSQL never computes. The engine reorders conditions, and joins subqueries whole. */
+public final class AvoidableErrors {
+    private AvoidableErrors() {}
+
+    public static boolean canAriseIn(Plan.Select query) {
+        List<Plan> steps = new ArrayList<>();
+        query.walk(steps::add);
+        return steps.stream().anyMatch(AvoidableErrors::hasSubquery)
+                || canFail(query.where())
+                || steps.stream().skip(1).anyMatch(step -> canFail(movable(step)));
+    }
+
+    private static boolean hasSubquery(Plan step) {
+        return (step instanceof Plan.Join join && join.isLateral())
+                || step.expressions().stream().anyMatch(each -> each.contains(Expr.Subquery.class::isInstance));
+    }
+
+    private static List<Expr> movable(Plan step) {
+        return step instanceof Plan.Grouping grouping ? grouping.where() : step.expressions();
+    }
+
+    private static boolean canFail(List<Expr> values) {
+        return values.stream()
+                .anyMatch(value -> value.contains(
+                        part -> part instanceof Call call && !call.isKnownEarly() && !Harmless.isHarmless(call)));
+    }
+}

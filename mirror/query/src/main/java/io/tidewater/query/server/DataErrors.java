@@ -1,0 +1,33 @@
+package io.tidewater.query.server;
+
+import io.tidewater.dialect.shape.AvoidableErrors;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+
+/** Errors over the values of rows, which another plan may never meet. */
+final class DataErrors {
+    private static final class Doubt extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Doubt(PgException error) {
+            super("PostgreSQL may not compute this value", error, false, false);
+        }
+    }
+
+    private DataErrors() {}
+
+    static boolean include(PgException error) {
+        return error.code().startsWith("22") || error.state() == SqlState.CARDINALITY_VIOLATION;
+    }
+
+    /** The error, which {@linkplain #isDoubted is doubted} if PostgreSQL might answer in its place. */
+    static PgException judged(PgException error, QueryPlan plan) {
+        return include(error) && AvoidableErrors.canAriseIn(plan.translation().plan())
+                ? error.withCause(new Doubt(error))
+                : error;
+    }
+
+    static boolean isDoubted(PgException error) {
+        return error.getCause() instanceof Doubt;
+    }
+}
