@@ -50,7 +50,7 @@ class FeedHandoverTest {
 
         MirrorState state = mirror.state();
         assertThat(feed().pages()).isNotEmpty();
-        assertThat(feed().past().lastMissing()).isEqualTo(Commit.NONE);
+        assertThat(feed().past().gaps().lastMissing()).isEqualTo(Commit.NONE);
         assertThat(feed().past().inheritedSteps()).isEqualTo(feed().size() - 1);
         assertThat(feed().steps(page -> page.read(mirror.clock, mirror.objects))
                         .mapToLong(step ->
@@ -64,7 +64,7 @@ class FeedHandoverTest {
         IntStream.range(0, 170).forEach(_ -> mirror.round());
 
         assertThat(feed().past().inherited()).isEmpty();
-        assertThat(feed().past().lastMissing().position())
+        assertThat(feed().past().gaps().lastMissing().position())
                 .isEqualTo(state.applied().position());
         assertThat(mirror.objects.keys()).noneMatch(key -> key.startsWith("tables/"));
     }
@@ -78,7 +78,7 @@ class FeedHandoverTest {
         IntStream.range(0, 3).forEach(_ -> mirror.round());
 
         assertThat(feed().size()).isOne();
-        assertThat(feed().past().lastMissing().position()).isEqualTo(last);
+        assertThat(feed().past().gaps().lastMissing().position()).isEqualTo(last);
     }
 
     /** As with the built-in source. */
@@ -97,7 +97,7 @@ class FeedHandoverTest {
                 List.of());
         IntStream.range(0, 3).forEach(_ -> mirror.round());
 
-        assertThat(feed().past().lastMissing().position()).isEqualTo(at);
+        assertThat(feed().past().gaps().lastMissing().position()).isEqualTo(at);
     }
 
     @Test
@@ -114,7 +114,7 @@ class FeedHandoverTest {
                 List.of());
         IntStream.range(0, 3).forEach(_ -> mirror.round());
 
-        assertThat(feed().past().lastMissing().position()).isEqualTo(dropped);
+        assertThat(feed().past().gaps().lastMissing().position()).isEqualTo(dropped);
     }
 
     @Test
@@ -126,7 +126,7 @@ class FeedHandoverTest {
         IntStream.range(0, 3).forEach(_ -> mirror.round());
 
         assertThat(feed().past().inherited()).isEmpty();
-        assertThat(feed().past().lastMissing().position()).isEqualTo(last);
+        assertThat(feed().past().gaps().lastMissing().position()).isEqualTo(last);
     }
 
     @Test
@@ -145,7 +145,7 @@ class FeedHandoverTest {
         mirror.worker.step(Duty.CHECK_FILES);
         mirror.worker.step(Duty.CHECK_FILES);
 
-        assertThat(feed().past().lastMissing().position()).isEqualTo(lost);
+        assertThat(feed().past().gaps().lastMissing().position()).isEqualTo(lost);
         assertThat(feed().past().inheritedSteps()).isPositive();
         assertThat(mirror.worker.report().problems()).isEmpty();
     }

@@ -3,12 +3,12 @@ package io.tidewater.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.ChangeColumns;
-import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.parquet.ByteSource;
@@ -17,6 +17,7 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.SkippedPositions;
@@ -121,7 +122,8 @@ final class TableDerivation {
         if (feed) {
             snapshot.set(
                     "tidewater.oldest_position",
-                    Long.toString(table.feed().completeFrom().value()));
+                    Long.toString(skips().mapToLong(skip -> skip.through() + 1)
+                            .reduce(table.feed().completeFrom().value(), Math::max)));
             snapshot.set(
                     "tidewater.skipped_positions",
                     SkippedPositions.of(state.database()).listed());
@@ -267,30 +269,52 @@ final class TableDerivation {
                     case Segment segment -> feedPart(segment, descents.apply(step.getValue()));
                     case Truncation truncation -> truncationRow(truncation);
                 });
-        return Stream.concat(gap().stream(), kept).toList();
+        return Stream.concat(gaps(), kept).toList();
     }
 
-    /** Stands for the missing entries. The catalog sees no filter, but an engine reads this unless its filter rules them out. */
-    private Optional<Part> gap() {
-        Commit missing = table.feed().past().lastMissing();
-        if (missing.timeMicros() == 0) {
-            return Optional.empty();
-        }
+    /** The catalog sees no filter, but an engine reads each of these unless its filter rules it out. */
+    private Stream<Part> gaps() {
+        List<ClockFall> falls = ClockFall.all(state.database());
+        return Stream.concat(
+                table.feed().past().gaps().all().stream()
+                        .filter(gap -> !gap.isPresumed())
+                        .map(gap -> gap(
+                                gap.positions(),
+                                gap.times(falls),
+                                "This feed lacks entries after position %d and up to %d. Filter it by _position > %2$d or later. If you need those entries, read the table again."
+                                        .formatted(
+                                                gap.after().position().value(),
+                                                gap.through().position().value()))),
+                skips().map(skip -> gap(
+                        Range.closed(skip.after() + 1, skip.through()),
+                        Range.singleton(0L),
+                        "This feed lacks entries after position %d and up to %d if a restore lost them. If your last position lies there, read the table again. Otherwise add the filter _position <= %1$d OR _position > %2$d."
+                                .formatted(skip.after(), skip.through()))));
+    }
+
+    /** Those that the feed spans. They have no times, so only readers by position meet them. */
+    private Stream<SkippedPositions.Skip> skips() {
+        return SkippedPositions.of(state.database()).skips().stream()
+                .filter(skip -> skip.after() < skip.through()
+                        && table.feed().oldestPosition().value() <= skip.through());
+    }
+
+    private Part gap(Range<Long> positions, Range<Long> times, String message) {
         Part bounds = rows(
-                Stream.of(Commit.NONE, missing)
-                        .map(end -> Map.<Column, Value>of(
-                                ChangeColumns.POSITION,
-                                new Value.OfLong(end.position().value()),
-                                ChangeColumns.COMMIT_TIME,
-                                new Value.OfLong(end.timeMicros())))
-                        .toList(),
+                List.of(
+                        entryAt(positions.lowerEndpoint(), times.lowerEndpoint()),
+                        entryAt(positions.upperEndpoint(), times.upperEndpoint())),
                 Mask.of(0, 1));
-        return Optional.of(refused(
-                bounds,
-                List.of(ChangeColumns.POSITION, ChangeColumns.COMMIT_TIME),
-                "EntriesAreMissing",
-                "This feed lacks entries up to position %d. Filter it by _position > %1$d or later. If you need those entries, read the table again."
-                        .formatted(missing.position().value())));
+        return refused(
+                bounds, List.of(ChangeColumns.POSITION, ChangeColumns.COMMIT_TIME), "EntriesAreMissing", message);
+    }
+
+    private static Map<Column, Value> entryAt(long position, long timeMicros) {
+        return Map.of(
+                ChangeColumns.POSITION,
+                new Value.OfLong(position),
+                ChangeColumns.COMMIT_TIME,
+                new Value.OfLong(timeMicros));
     }
 
     /** A file with an entry that cannot be shown fails when it is read, so a reader who skips it by position goes on. */

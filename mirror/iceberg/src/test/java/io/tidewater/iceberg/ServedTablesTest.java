@@ -14,6 +14,7 @@ import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
@@ -115,6 +116,22 @@ class ServedTablesTest {
             assertThat(catalog.json("/v1/" + catalog.open("") + "/namespaces/shop/tables")
                             .get("identifiers"))
                     .hasSize(6);
+        }
+    }
+
+    @Test
+    void aFeedCannotBeReadAcrossSkippedPositions() throws Exception {
+        try (TestCatalog catalog = serving(file())) {
+            catalog.applySecondPosition(
+                    List.of(new SchemaChange.OfDatabase(new Position(2), new SkippedPositions.Skip(1, 70).added())));
+
+            TestCatalog.Loaded feed = catalog.load("t$changes");
+
+            assertThat(catalog.download(feed).body()).asString(UTF_8).contains("EntriesAreMissing", "restore");
+            assertThat(feed.metadata()
+                            .at("/snapshots/0/summary/tidewater.oldest_position")
+                            .asLong())
+                    .isEqualTo(71);
         }
     }
 

@@ -229,8 +229,8 @@ final class LogFollower implements AutoCloseable {
         standbys.connect();
         receipts.connect();
         if (stage == Stage.REBUILDING) {
-            catalog.dropAll(start.sameHistory());
-            catalog.learn(new Notice.Learned(LostLog.TOPIC, LostLog.mark(start.history())));
+            catalog.dropAll(start.sameHistory(), start.sameDatabase());
+            catalog.learn(new Notice.Learned(LostLog.TOPIC, start.markOfLostLog()));
         }
         catalog.learn(new Notice.Learned(
                 SkippedPositions.TOPIC, start.skippedPositions().attributes()));

@@ -260,6 +260,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     catalog,
                     published,
                     recovery,
+                    true,
                     true);
         }
         // The slot never passes the metalog, so it only seems to have moved if the cursor is not the newest.
@@ -290,7 +291,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 repair.pastGrants(mayHaveForgotten ? Salvage.fromAnotherTime(catalog) : catalog),
                 published,
                 recovery,
-                sameHistory);
+                sameHistory,
+                sameDatabase);
     }
 
     private void configure(SourceConnection link, MirrorCatalog.Stored catalog) {

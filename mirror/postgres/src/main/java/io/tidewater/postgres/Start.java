@@ -1,12 +1,15 @@
 package io.tidewater.postgres;
 
+import io.tidewater.base.Position;
 import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.Timelines;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.Salvage;
+import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.SourceView;
 import java.util.Optional;
@@ -20,6 +23,7 @@ import java.util.Optional;
  * @param published the last commit in the metalog, of this history or of one that was lost
  * @param recovery why the published tables cannot be continued, if they cannot
  * @param sameHistory whether the database is known to have gone on from the last published commit
+ * @param sameDatabase whether it is that commit's database or a physical copy, as opposed to a restored dump
  */
 record Start(
         Server server,
@@ -32,7 +36,8 @@ record Start(
         MirrorCatalog.Stored catalog,
         Optional<Bookmark> published,
         Optional<String> recovery,
-        boolean sameHistory) {
+        boolean sameHistory,
+        boolean sameDatabase) {
     Start {
         catalog = Salvage.pastOwnIds(catalog);
     }
@@ -65,6 +70,15 @@ record Start(
                 .filter(last -> last.positionShift() < positionShift)
                 .map(last -> known.plus(new SkippedPositions.Skip(last.position(), last.commit() + positionShift)))
                 .orElse(known);
+    }
+
+    Attributes markOfLostLog() {
+        return LostLog.mark(
+                history,
+                published
+                        .filter(last -> !last.marksFoundation())
+                        .map(last -> new Commit(new Position(last.position()), last.commitTime()))
+                        .orElse(Commit.NONE));
     }
 
     /** The commit to go on from, unless every table must be copied. */

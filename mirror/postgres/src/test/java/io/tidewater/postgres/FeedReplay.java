@@ -72,6 +72,10 @@ final class FeedReplay {
 
     /** As a reader asks who goes on from that position. */
     static int countAfter(Snapshot mirror, TableSchema table, long position) {
+        return countBetween(mirror, table, position, Long.MAX_VALUE);
+    }
+
+    static int countBetween(Snapshot mirror, TableSchema table, long after, long through) {
         int id = ChangeColumns.POSITION.id();
         return read(
                         mirror,
@@ -79,7 +83,9 @@ final class FeedReplay {
                                 table.id(),
                                 true,
                                 List.of(id),
-                                Filter.above(id, new Value.OfLong(position), false),
+                                Filter.and(
+                                        Filter.above(id, new Value.OfLong(after), false),
+                                        Filter.below(id, new Value.OfLong(through), true)),
                                 null,
                                 List.of()))
                 .size();

@@ -131,8 +131,31 @@ class FeedTest extends OnEachVersion {
         assertThat(FeedReplay.countAfter(mirror, table, after)).isPositive();
     }
 
-    @Test
-    void aLostSlotStopsEarlierReadersAndGivesNoFeedToANamesake() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE t SET LOGGED", "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY)"})
+    void theTimeInWhichATableWasOutOfTheMirrorIsAGap(String comeback) {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        long before = rig.settled().position().value();
+        rig.sql("ALTER TABLE t SET UNLOGGED");
+        long during = rig.settled().position().value();
+
+        rig.sql("INSERT INTO t VALUES (1)", "DELETE FROM t", comeback);
+
+        Snapshot mirror = rig.assertMirrored();
+        TableSchema table = MirrorRig.table(mirror, "t");
+        for (long last : List.of(before, during)) {
+            assertThatThrownBy(() -> FeedReplay.countAfter(mirror, table, last))
+                    .hasMessageContaining("no longer has all entries");
+        }
+        assertThat(FeedReplay.countAfter(
+                        mirror, table, mirror.summary(table.id()).feedAfter().value()))
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostSlotStopsEarlierReadersAndGivesNoFeedToANamesake(boolean restarts) throws Exception {
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO t VALUES (1); INSERT INTO u VALUES (4711)");
         rig.start();
@@ -144,6 +167,11 @@ class FeedTest extends OnEachVersion {
         }
         rig.sql(
                 "INSERT INTO t VALUES (2); DELETE FROM t WHERE id = 2; DROP TABLE u; CREATE TABLE u (LIKE t INCLUDING ALL)");
+        if (restarts) {
+            postgres.stop();
+            postgres.start();
+            rig.moveTo(postgres);
+        }
 
         rig.startCapture();
 
@@ -159,6 +187,9 @@ class FeedTest extends OnEachVersion {
                         mirror, table, mirror.summary(table.id()).feedAfter().value()))
                 .isEqualTo(2);
         assertThat(FeedReplay.operationsAfter(mirror, table, 0)).containsExactly("insert", "truncate", "insert");
+        assertThat(FeedReplay.countBetween(mirror, table, 0, before))
+                .as("a window before the gap")
+                .isOne();
     }
 
     @ParameterizedTest

@@ -152,7 +152,10 @@ class HeldTableTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNewCopyThatDropsHeldChangesStopsTheFeedsEarlierReaders(boolean restarts) {
-        hold("hits", "DELETE FROM hits WHERE n = 1");
+        long before = start().position().value();
+        rig.sql("DELETE FROM hits WHERE n = 1");
+        rig.awaitProblem("Holding public.hits");
+        awaitPosition();
         long held = rig.published().position().value();
         rig.sql("INSERT INTO hits VALUES (7)", "DELETE FROM hits WHERE n = 7");
         rig.sql(restarts ? "SELECT" : "ALTER TABLE hits ADD note text");
@@ -175,6 +178,24 @@ class HeldTableTest {
                 .isPositive();
         assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "other"), held))
                 .isZero();
+        assertThat(FeedReplay.countBetween(mirror, hits, 0, before))
+                .as("a window before the gap")
+                .isPositive();
+        assertThatThrownBy(() -> FeedReplay.countBetween(mirror, hits, before, held))
+                .hasMessageContaining("no longer has all entries");
+    }
+
+    @Test
+    void soDoesANamesakeOfATableThatWasDroppedWhileItWasHeld() {
+        hold("hits", "DELETE FROM hits WHERE n = 1");
+        long held = rig.published().position().value();
+        rig.sql("INSERT INTO hits VALUES (7)", "DROP TABLE hits; CREATE TABLE hits (n int)");
+        awaitPosition();
+        reads.complete(null);
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThatThrownBy(() -> FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "hits"), held))
+                .hasMessageContaining("no longer has all entries");
     }
 
     /** Its rows have gone to the store ahead of its commit, and so would pass those that are held. */

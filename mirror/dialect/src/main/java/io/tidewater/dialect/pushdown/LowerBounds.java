@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -118,6 +119,9 @@ public final class LowerBounds {
                     .forEach(test -> bounds.search(test, false, new Place.Conjunct(step)));
         }
         bounds.steps.forEach(bounds::searchRest);
+        if (wantsPlain) {
+            bounds.steps.forEach(bounds::searchComplements);
+        }
         bounds.doubts.forEach(Runnable::run);
         return bounds.found;
     }
@@ -138,11 +142,33 @@ public final class LowerBounds {
         }
     }
 
+    /** A query that also reads rows which need not pass a condition can pick those that fail it, as by EXCEPT or an outer join. */
+    private void searchComplements(Plan step) {
+        conditions(step)
+                .forEach(test -> searchComplement(test, filteredInputs(step).toList()));
+    }
+
+    /** @param filtered the steps whose rows count only if they pass the test */
+    private void searchComplement(Expr test, List<Plan> filtered) {
+        Set<Relation.Table> tables = formulas.origins(List.copyOf(test.slots())).stream()
+                .map(column -> column.scan().table())
+                .collect(Collectors.toSet());
+        if (!tables.isEmpty()
+                && steps.stream()
+                        .anyMatch(step -> step instanceof Plan.Scan scan
+                                && tables.contains(scan.table())
+                                && !begun.contains(scan)
+                                && filtered.stream().noneMatch(input -> passesOn(input, scan)))) {
+            search(test, true, new Place.Operand());
+        }
+    }
+
     private void searchValue(Expr value) {
         if (!searched.add(value)) {
             return;
         } else if (value instanceof Aggregate call) {
             search(call.clauses().filter(), false, new Place.Branch());
+            searchComplement(call.clauses().filter(), List.of());
             call.children().stream()
                     .filter(part -> !part.equals(call.clauses().filter()))
                     .forEach(this::searchValue);

@@ -377,7 +377,7 @@ public final class MirrorCatalog {
         return true;
     }
 
-    /** The table was held before this resume, so its next copy leaves a gap in its feed. */
+    /** The table was held before this resume, so the changes that waited never reach its feed. */
     public void noteLostChanges(int tableId) {
         formerlyHeld.add(tableId);
     }
@@ -444,6 +444,7 @@ public final class MirrorCatalog {
         if (now == null) {
             if (known != null) {
                 absentees.add(known, false);
+                mirrorWriter.define(known.losingChanges());
                 drop(known);
             }
             return Optional.empty();
@@ -623,11 +624,12 @@ public final class MirrorCatalog {
      * Forgets every view and every table, so that each is copied when it is described again.
      *
      * @param sameHistory whether the database is known to have gone on from the last published commit
+     * @param sameDatabase whether it is the same one or a physical copy, in which a table keeps its oid
      */
-    public void dropAll(boolean sameHistory) {
+    public void dropAll(boolean sameHistory, boolean sameDatabase) {
         copiesAll = true;
         authorship.clear();
-        successions.await(byOid.values(), sameHistory);
+        successions.await(byOid.values(), sameHistory, sameDatabase);
         byOid.values().forEach(table -> absentees.add(table, sameHistory));
         SourceView.all(database).forEach(view -> absentees.add(view, sameHistory));
         List.copyOf(byOid.values()).forEach(this::drop);
@@ -661,11 +663,7 @@ public final class MirrorCatalog {
                 Optional.ofNullable(earlier).or(() -> successions.claim(source, firstId));
         MirroredTable fresh = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
                 .succeeding(firstId);
-        MirroredTable labelled = predecessor.map(it -> it.keepingLabels(fresh)).orElse(fresh);
-        boolean losesChanges = earlier != null
-                && (isHeld(earlier.table())
-                        || formerlyHeld.contains(earlier.table().id()));
-        MirroredTable table = losesChanges ? labelled.followingLostChanges() : labelled;
+        MirroredTable table = predecessor.map(it -> it.keepingLabels(fresh)).orElse(fresh);
         absentees.forget(source.oid());
         put(table);
         states.add(table.id(), empty ? Phase.LIVE : Phase.COPYING);
@@ -696,6 +694,9 @@ public final class MirrorCatalog {
     }
 
     private void retire(MirroredTable table) {
+        if (formerlyHeld.remove(table.id()) || isHeld(table)) {
+            mirrorWriter.define(table.losingChanges());
+        }
         remove(table);
         formerNames.add(table.source());
         unproven.remove(table.id());

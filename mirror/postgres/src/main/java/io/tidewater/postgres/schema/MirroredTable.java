@@ -132,7 +132,7 @@ public record MirroredTable(
     }
 
     /** See {@link LostLog#OF_TABLE}. */
-    MirroredTable followingLostChanges() {
+    MirroredTable losingChanges() {
         return withAttributes(schema.attributes().with(LostLog.OF_TABLE, Optional.of("true")));
     }
 
@@ -193,8 +193,7 @@ public record MirroredTable(
                                 Maps.toMap(
                                         Sets.filter(unverified, now.leaves()::contains),
                                         leaf -> PartitionFilter.gapOf(draft, leaf)))
-                        .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID))
-                        .with(LostLog.OF_TABLE, schema.attributes().get(LostLog.OF_TABLE)),
+                        .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
                 nowLacking.stream()
                         .flatMap(Set::stream)
                         .sorted()

@@ -116,13 +116,13 @@ final class Successions {
         return column.dataType().base() == PgType.UNKNOWN ? DataType.of(PgType.TEXT) : column.dataType();
     }
 
-    void await(Collection<MirroredTable> dropped, boolean sameHistory) {
+    void await(Collection<MirroredTable> dropped, boolean sameHistory, boolean sameDatabase) {
         for (MirroredTable table : dropped) {
             byFirstId.put(
                     Grants.firstId(table.schema()),
                     new Earlier(table, sameHistory ? Match.NUMBER : Match.NUMBER_AND_NAME));
-            // In the same history a namesake is another table. And it may be open to more readers.
-            if (!sameHistory && Grants.restriction(table.schema()).isEmpty()) {
+            // In the same database a namesake is another table. And it may be open to more readers.
+            if (!sameDatabase && Grants.restriction(table.schema()).isEmpty()) {
                 byName.put(table.source().toString(), new Earlier(table, Match.NAME));
             }
         }

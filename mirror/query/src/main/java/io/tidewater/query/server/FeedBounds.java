@@ -76,10 +76,13 @@ final class FeedBounds {
     private static boolean passesGapsInSilence(ScanRequest request, BoundQuery query) {
         return request.feed()
                 && !FeedChecks.hasStart(request.filter())
-                && !query.scope()
-                        .snapshot()
-                        .lostStarts(request.tableId(), ChangeColumns.POSITION.id())
-                        .isEmpty();
+                && (hasLostStarts(request, ChangeColumns.POSITION.id(), query)
+                        || (request.uses(ChangeColumns.COMMIT_TIME.id())
+                                && hasLostStarts(request, ChangeColumns.COMMIT_TIME.id(), query)));
+    }
+
+    private static boolean hasLostStarts(ScanRequest request, int columnId, BoundQuery query) {
+        return !query.scope().snapshot().lostStarts(request.tableId(), columnId).isEmpty();
     }
 
     private static Optional<Filter> startOf(

@@ -1,5 +1,6 @@
 package io.tidewater.scan.snapshot;
 
+import com.google.common.collect.BoundType;
 import com.google.common.collect.Range;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -16,16 +17,20 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Exactness;
 import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.FeedGaps;
 import io.tidewater.table.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** Fails the reads of a feed that would show a gap in place of an entry, or a null in place of a value. */
 public final class FeedChecks {
@@ -33,22 +38,40 @@ public final class FeedChecks {
 
     private FeedChecks() {}
 
-    /** A read that says where it begins needs every entry from there on. One that does not gets what is kept. */
-    static void requireNothingMissed(TableSchema table, Feed feed, SkippedPositions skipped, Filter filter) {
+    /** A read that says where it begins needs every entry that its filter may pass. One that does not gets what is kept. */
+    static void requireNothingMissed(TableSchema table, Feed feed, Attributes database, Filter filter) {
+        if (!hasStart(filter)) {
+            return;
+        }
         long position = startsAfter(filter, ChangeColumns.POSITION);
-        Commit missing = feed.past().lastMissing();
         long time = startsAfter(filter, ChangeColumns.COMMIT_TIME);
-        // Formats before 4 do not say whether anything is missing, and so have no time for it. There, a reader who
-        // begins at zero has read nothing, and gets what is kept.
-        boolean asksForMissing =
-                missing.timeMicros() == 0 ? position > 0 : hasStart(filter) && time < missing.timeMicros();
-        if (asksForMissing && position < missing.position().value()) {
+        List<ClockFall> falls = ClockFall.all(database);
+        for (FeedGaps.Gap gap : feed.past().gaps().all()) {
+            Range<Long> times = gap.isPresumed() ? Range.all() : gap.times(falls);
+            if ((position > 0 || !gap.isPresumed())
+                    && mayPass(
+                            filter,
+                            Map.of(
+                                    ChangeColumns.POSITION.id(),
+                                    gap.positions(),
+                                    ChangeColumns.COMMIT_TIME.id(),
+                                    times))) {
+                throw new ReadException(
+                        ReadException.Reason.MISSED,
+                        "the feed of \"%s\" no longer has all entries that this read asks for: some are missing after position %d, and it is complete from position %d. Read the table again, and go on from that read's position"
+                                .formatted(
+                                        table.name(),
+                                        gap.after().position().value(),
+                                        feed.completeFrom().value()));
+            }
+        }
+        if (position == OPEN && falls.stream().anyMatch(fall -> fall.times().contains(time))) {
             throw new ReadException(
                     ReadException.Reason.MISSED,
-                    "the feed of \"%s\" no longer has all entries that this read asks for: it is complete from position %d. Read the table again, and go on from that read's position"
-                            .formatted(table.name(), feed.completeFrom().value()));
+                    "the source's clock went back across the time at which this read of the feed of \"%s\" begins, so later entries may be dated before it. Give a lower bound of _position"
+                            .formatted(table.name()));
         }
-        if (skipped.contains(position)) {
+        if (SkippedPositions.of(database).contains(position)) {
             throw new ReadException(
                     ReadException.Reason.MISSED,
                     "position %d is not in the history of \"%s\": it may have been lost in a restore. Read the table again, and go on from that read's position"
@@ -63,17 +86,61 @@ public final class FeedChecks {
     }
 
     /** See {@link Snapshot#lostStarts}. */
-    static List<Range<Long>> lostStarts(Feed feed, SkippedPositions skipped, int columnId) {
-        Commit missing = feed.past().lastMissing();
+    static List<Range<Long>> lostStarts(Feed feed, Attributes database, int columnId) {
+        Commit missing = feed.past().gaps().lastMissing();
         List<Range<Long>> lost = new ArrayList<>();
         if (columnId == ChangeColumns.COMMIT_TIME.id()) {
-            return missing.timeMicros() > 0 ? List.of(Range.openClosed(0L, missing.timeMicros())) : lost;
+            List<ClockFall> falls = ClockFall.all(database);
+            feed.past().gaps().all().stream()
+                    .filter(gap -> !gap.isPresumed())
+                    .mapToLong(gap -> gap.times(falls).upperEndpoint())
+                    .max()
+                    .ifPresent(latest -> lost.add(Range.openClosed(0L, latest)));
+            falls.forEach(fall -> lost.add(Range.openClosed(fall.fromMicros(), fall.untilMicros() + 1)));
+            return lost;
         } else if (missing.position().value() > 0) {
             lost.add(Range.openClosed(
                     missing.timeMicros() == 0 ? 1L : -1L, missing.position().value()));
         }
-        skipped.skips().forEach(skip -> lost.add(Range.openClosed(skip.after() + 1, skip.through() + 1)));
+        SkippedPositions.of(database)
+                .skips()
+                .forEach(skip -> lost.add(Range.openClosed(skip.after() + 1, skip.through() + 1)));
         return lost;
+    }
+
+    /** @param values by column id, those that a row may have. Its other columns may have any. */
+    private static boolean mayPass(Filter filter, Map<Integer, Range<Long>> values) {
+        return switch (filter) {
+            case Filter.And(List<Filter> terms) -> terms.stream().allMatch(term -> mayPass(term, values));
+            case Filter.Or(List<Filter> terms) -> terms.stream().anyMatch(term -> mayPass(term, values));
+            case Filter.OnColumn term -> {
+                Range<Long> range = values.get(term.columnId());
+                yield range == null || mayPass(term, range);
+            }
+        };
+    }
+
+    private static boolean mayPass(Filter.OnColumn term, Range<Long> range) {
+        return switch (term) {
+            case Filter.Range(var _, Filter.Bound lower, Filter.Bound upper) ->
+                (lower == null || meet(range, Range.downTo(number(lower.value()), typeOf(lower))))
+                        && (upper == null || meet(range, Range.upTo(number(upper.value()), typeOf(upper))));
+            case Filter.In(var _, List<Value> listed) ->
+                listed.stream().map(FeedChecks::number).anyMatch(range);
+            case Filter.OnColumn _ -> true;
+        };
+    }
+
+    private static boolean meet(Range<Long> one, Range<Long> other) {
+        return one.isConnected(other) && !one.intersection(other).isEmpty();
+    }
+
+    private static BoundType typeOf(Filter.Bound bound) {
+        return bound.inclusive() ? BoundType.CLOSED : BoundType.OPEN;
+    }
+
+    private static long number(Value value) {
+        return ((Value.OfLong) value).number();
     }
 
     /** The greatest value below all that pass, or {@link #OPEN}. */
@@ -91,7 +158,7 @@ public final class FeedChecks {
                         .orElse(Long.MAX_VALUE);
             case Filter.Range(int id, Filter.Bound lower, var _)
             when id == column.id() && lower != null ->
-                lower.inclusive() ? before(lower.value()) : ((Value.OfLong) lower.value()).number();
+                lower.inclusive() ? before(lower.value()) : number(lower.value());
             case Filter.In(int id, List<Value> values)
             when id == column.id() ->
                 values.stream().mapToLong(FeedChecks::before).min().orElse(Long.MAX_VALUE);
@@ -100,7 +167,7 @@ public final class FeedChecks {
     }
 
     private static long before(Value value) {
-        return Math.max(((Value.OfLong) value).number(), OPEN + 1) - 1;
+        return Math.max(number(value), OPEN + 1) - 1;
     }
 
     /** Reads the request's columns in the files from before a change of type or a new copy. */

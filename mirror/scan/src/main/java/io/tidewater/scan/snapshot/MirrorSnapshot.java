@@ -33,7 +33,6 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
-import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Descent;
@@ -378,7 +377,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
 
     @Override
     public List<Range<Long>> lostStarts(int tableId, int columnId) {
-        return FeedChecks.lostStarts(feed(tableId).start(), SkippedPositions.of(database()), columnId);
+        return FeedChecks.lostStarts(feed(tableId).start(), database(), columnId);
     }
 
     /** The oldest files of a feed may hold a few changes whose neighbours have expired. */
@@ -387,8 +386,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
             return request;
         }
         Feed feed = feed(request.tableId()).start();
-        FeedChecks.requireNothingMissed(
-                schemas.table(request.tableId()), feed, SkippedPositions.of(database()), request.filter());
+        FeedChecks.requireNothingMissed(schemas.table(request.tableId()), feed, database(), request.filter());
         Filter retained = Filter.above(
                 ChangeColumns.POSITION.id(),
                 new Value.OfLong(feed.oldestPosition().value()),

@@ -1,6 +1,7 @@
 package io.tidewater.table.schema;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Range;
 import io.tidewater.base.Position;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +34,10 @@ public record ClockFall(Position position, long fromMicros, long untilMicros) {
                 .collect(Collectors.toMap(
                         fall -> TOPIC + "." + fall.position.value(),
                         fall -> fall.fromMicros + "," + fall.untilMicros)));
+    }
+
+    public Range<Long> times() {
+        return Range.closed(fromMicros, untilMicros);
     }
 
     public boolean repeats(long micros) {

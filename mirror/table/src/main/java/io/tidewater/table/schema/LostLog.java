@@ -1,19 +1,38 @@
 package io.tidewater.table.schema;
 
+import io.tidewater.base.Position;
+import io.tidewater.table.metalog.Commit;
 import java.util.Map;
 
 /** Marks the commit that publishes a new copy of every table. It is the first of its batch, and the commits just before it are unknown. */
 public final class LostLog {
     public static final String TOPIC = "lost_log";
 
-    /** An attribute of a single table's new copy: changes that waited for the earlier copy were lost with it. */
-    public static final String OF_TABLE = "follows_lost_changes";
+    /** An attribute of a table's last definition: it leaves with changes that never reach its feed, since it is held or stays at the source. */
+    public static final String OF_TABLE = "loses_changes";
 
     private LostLog() {}
 
-    /** @param history differs for each such copy */
-    public static Attributes mark(long history) {
-        return Attributes.of(Map.of("history", Long.toString(history)));
+    /**
+     * @param history differs for each such copy
+     * @param after the last commit that was published before it
+     */
+    public static Attributes mark(long history, Commit after) {
+        return Attributes.of(Map.of(
+                "history",
+                Long.toString(history),
+                "after",
+                Long.toString(after.position().value()),
+                "after_time",
+                Long.toString(after.timeMicros())));
+    }
+
+    public static Commit after(Attributes database) {
+        return new Commit(new Position(number(database, "after")), number(database, "after_time"));
+    }
+
+    private static long number(Attributes database, String name) {
+        return database.get(TOPIC + "." + name).map(Long::valueOf).orElse(0L);
     }
 
     public static boolean liesBetween(Attributes earlier, Attributes later) {

@@ -48,6 +48,8 @@ public final class CheckpointCodec {
         state.tables().values().forEach(table -> out.writeList(table.feed().pages(), page -> page.writeTo(out)));
         state.tables().values().forEach(table -> table.feed().past().writeTo(out));
         state.vacated().writeTo(out);
+        state.tables().values().forEach(table -> table.feed().past().writeGapsTo(out));
+        state.vacated().writeUnwatchedTo(out);
         return out.toChecksummedBytes();
     }
 
@@ -88,13 +90,16 @@ public final class CheckpointCodec {
         VacatedNames vacated = VacatedNames.NONE;
         if (in.remaining() > 0) {
             tables = tables.stream()
-                    .map(table -> table.with(new Feed(
-                            table.feed().oldestPosition(),
-                            table.feed().pages(),
-                            table.feed().items(),
-                            FeedPast.readFrom(in))))
+                    .map(table -> table.with(table.feed().with(FeedPast.readFrom(in))))
                     .toList();
             vacated = VacatedNames.readFrom(in);
+        }
+        if (in.remaining() > 0) {
+            tables = tables.stream()
+                    .map(table ->
+                            table.with(table.feed().with(table.feed().past().withGapsFrom(in))))
+                    .toList();
+            vacated = vacated.withUnwatchedFrom(in);
         }
         Map<String, Integer> uses = new HashMap<>();
         Stream.concat(

@@ -44,7 +44,7 @@ public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long,
 
     /** A reader who goes on from here misses nothing. */
     public Position completeFrom() {
-        return Comparators.max(oldestPosition, after(past.lastMissing()));
+        return Comparators.max(oldestPosition, after(past.gaps().lastMissing()));
     }
 
     /** All of them, reading one page at a time. */
@@ -72,8 +72,12 @@ public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long,
         return new Feed(oldestPosition, pages, newItems, past);
     }
 
-    Feed missing(Commit entry) {
-        return new Feed(oldestPosition, pages, items, past.missing(entry));
+    Feed with(FeedPast newPast) {
+        return new Feed(oldestPosition, pages, items, newPast);
+    }
+
+    Feed missing(FeedGaps.Gap gap) {
+        return with(past.missing(List.of(gap)));
     }
 
     /** What is left once the oldest steps have gone, of which this was the newest entry. */
@@ -89,7 +93,10 @@ public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long,
     /** @param next the feed of a new copy, which has no pages yet */
     Feed continuedBy(Feed next, Predecessor writer) {
         var joined = new Feed(
-                oldestPosition, pages, items, past.handedOn(size(), writer).missing(next.past.lastMissing()));
+                oldestPosition,
+                pages,
+                items,
+                past.handedOn(size(), writer).missing(next.past.gaps().all()).closingAfter(next.past.closedAfter()));
         for (Item item : next.items.values()) {
             joined = joined.plus(item);
         }
@@ -103,7 +110,7 @@ public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long,
                         unpagedSteps()
                                 .filter(step -> step.firstPosition().isAtOrBefore(position))
                                 .map(Step::lastCommit))
-                .reduce(past.lastMissing(), Commit::orLater);
+                .reduce(past.gaps().lastMissing(), Commit::orLater);
         return new Commit(Comparators.min(last.position(), position), last.timeMicros());
     }
 

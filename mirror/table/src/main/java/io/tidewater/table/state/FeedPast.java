@@ -17,11 +17,11 @@ import java.util.function.LongFunction;
 /**
  * What a feed has lost, and what it has taken over from earlier copies of its table.
  *
- * @param lastMissing the newest entry that a reader of the table's name could have been given, and that the feed lacks
+ * @param closedAfter while the table is closed, a commit through which its changes still reached the feed
  * @param inherited for the feed's first steps, oldest first
  */
-public record FeedPast(Commit lastMissing, List<Inherited> inherited) {
-    public static final FeedPast NONE = new FeedPast(Commit.NONE, List.of());
+public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inherited) {
+    public static final FeedPast NONE = new FeedPast(FeedGaps.NONE, Commit.NONE, List.of());
 
     /** So many steps were written by one earlier copy. */
     public record Inherited(long steps, Predecessor writer) {}
@@ -44,7 +44,15 @@ public record FeedPast(Commit lastMissing, List<Inherited> inherited) {
     }
 
     FeedPast missing(Commit entry) {
-        return new FeedPast(lastMissing.orLater(entry), inherited);
+        return missing(List.of(FeedGaps.Gap.upTo(entry)));
+    }
+
+    FeedPast missing(List<FeedGaps.Gap> more) {
+        return new FeedPast(gaps.plus(more), closedAfter, inherited);
+    }
+
+    FeedPast closingAfter(Commit commit) {
+        return new FeedPast(gaps, commit, inherited);
     }
 
     /** Once a feed of so many steps has gone to a new copy. */
@@ -52,7 +60,8 @@ public record FeedPast(Commit lastMissing, List<Inherited> inherited) {
         return steps == 0
                 ? this
                 : new FeedPast(
-                        lastMissing,
+                        gaps,
+                        closedAfter,
                         ImmutableList.<Inherited>builder()
                                 .addAll(inherited)
                                 .add(new Inherited(steps - inheritedSteps(), writer))
@@ -68,19 +77,32 @@ public record FeedPast(Commit lastMissing, List<Inherited> inherited) {
             }
             left = Math.max(0, left - copy.steps());
         }
-        return new FeedPast(lastMissing, List.copyOf(kept));
+        return new FeedPast(gaps, closedAfter, List.copyOf(kept));
     }
 
     void writeTo(ByteOutput out) {
-        lastMissing.writeTo(out);
+        gaps.lastMissing().writeTo(out);
         out.writeList(inherited, copy -> {
             out.writeVarLong(copy.steps());
             copy.writer().writeTo(out);
         });
     }
 
+    /** Until {@link #withGapsFrom}, all before the last missing entry counts as missing. */
     static FeedPast readFrom(ByteInput in) {
         return new FeedPast(
-                Commit.readFrom(in), in.readList(() -> new Inherited(in.readVarLong(), Predecessor.readFrom(in))));
+                NONE.missing(Commit.readFrom(in)).gaps,
+                Commit.NONE,
+                in.readList(() -> new Inherited(in.readVarLong(), Predecessor.readFrom(in))));
+    }
+
+    /** What release 0.5.0 neither writes nor reads. */
+    void writeGapsTo(ByteOutput out) {
+        gaps.writeTo(out);
+        closedAfter.writeTo(out);
+    }
+
+    FeedPast withGapsFrom(ByteInput in) {
+        return new FeedPast(FeedGaps.readFrom(in), Commit.readFrom(in), inherited);
     }
 }

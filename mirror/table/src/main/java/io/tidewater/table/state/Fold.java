@@ -12,6 +12,7 @@ import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.LostLog;
+import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class Fold {
 
     private Control control;
     private Progress applied;
+    private long reachedMicros;
     private long nextFileId;
     private Attributes database;
     private TreePMap<Integer, TableState> tables;
@@ -51,6 +53,7 @@ final class Fold {
         this.entry = entry;
         control = before.control();
         applied = before.applied();
+        reachedMicros = applied.head().commitTimeMicros();
         nextFileId = before.nextFileId();
         database = before.database();
         tables = before.tables();
@@ -230,18 +233,27 @@ final class Fold {
 
     private void follow(Span span) {
         Map<Integer, TableState> earlier = tables;
-        List<Position> newCopies = new ArrayList<>();
+        Map<Position, Commit> newCopies = new TreeMap<>();
+        boolean announced = false;
         for (SchemaChange change : span.schemaChanges()) {
             if (change instanceof SchemaChange.Define(Position position, TableSchema schema)) {
                 TableState table = tables.get(schema.id());
                 put(table == null ? TableState.created(schema, position) : table.with(schema, table.copying()));
             } else if (change instanceof SchemaChange.Copying copying && tables.containsKey(copying.tableId())) {
                 TableState table = table(copying.tableId());
-                put(table.with(table.schema(), copying.copying()));
+                Feed feed = table.feed();
+                if (!table.copying()) {
+                    feed = feed.with(feed.past()
+                            .closingAfter(
+                                    new Commit(new Position(change.position().value() - 1), reachedMicros)));
+                }
+                put(table.with(table.schema(), copying.copying()).with(feed));
             } else if (change instanceof SchemaChange.OfDatabase described) {
                 Attributes now = described.change().applyTo(database);
+                // An announcement has its position among those that were lost.
+                announced |= Superseded.of(database).isPresent();
                 if (LostLog.liesBetween(database, now)) {
-                    newCopies.add(change.position());
+                    newCopies.put(change.position(), announced ? Commit.NONE : LostLog.after(now));
                 }
                 database = now;
             }
@@ -261,6 +273,7 @@ final class Fold {
         });
         tables = handovers.tables();
         vacated = handovers.vacated();
+        reachedMicros = span.end().head().commitTimeMicros();
     }
 
     private void replaceDeletes(int table, TargetFile file, Deletes deletes, int added) {

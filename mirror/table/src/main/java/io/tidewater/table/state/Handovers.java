@@ -11,7 +11,6 @@ import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,7 +19,7 @@ import org.pcollections.TreePMap;
 /** Follows the tables of one span as they take names, give them up, and pass their feeds to new copies. */
 final class Handovers {
     private final Span span;
-    private final List<Position> copiesOfAll;
+    private final Map<Position, Commit> copiesOfAll;
     private final Map<Integer, TableState> before;
     private final Map<Integer, SchemaChange.Succession> byPredecessor = new HashMap<>();
     private final Map<Integer, TableSchema> named = new HashMap<>();
@@ -29,14 +28,14 @@ final class Handovers {
 
     /**
      * @param tables with the span's definitions and steps, and still with those that it drops
-     * @param copiesOfAll the span's commits that follow a loss of the log
+     * @param copiesOfAll the span's commits that follow a loss of the log, in order, each with a commit before that loss
      */
     Handovers(
             Span span,
             Map<Integer, TableState> before,
             TreePMap<Integer, TableState> tables,
             VacatedNames vacated,
-            List<Position> copiesOfAll) {
+            Map<Position, Commit> copiesOfAll) {
         this.copiesOfAll = copiesOfAll;
         this.span = span;
         this.before = before;
@@ -63,59 +62,71 @@ final class Handovers {
             if (change instanceof SchemaChange.Define(Position position, TableSchema schema)) {
                 define(schema, position);
             } else if (change instanceof SchemaChange.Drop(Position position, int id) && tables.containsKey(id)) {
-                discard.accept(drop(table(id), position));
+                discard.accept(drop(id, position));
             }
         }
-        copiesOfAll.forEach(this::loseLogBefore);
+        copiesOfAll.forEach(this::loseLog);
         if (!copiesOfAll.isEmpty()) {
-            vacated = vacated.map(vacancy -> afterLosses(vacancy, copiesOfAll.getLast()));
+            vacated = vacated.map(vacancy -> afterLosses(vacancy, span.end().position()));
         }
     }
 
     /** A table that was copied there after a loss of the log may lack entries just before. */
-    private void loseLogBefore(Position copy) {
+    private void loseLog(Position copy, Commit after) {
         for (TableSteps steps : span.tables()) {
-            loseEntriesBefore(steps.tableId(), copy, lastCopy(steps.tableId()));
+            int holder = lastCopy(steps.tableId());
+            if (tables.containsKey(holder) && restartAt(steps.tableId(), copy).isPresent()) {
+                Commit through = justBefore(steps.tableId(), copy);
+                Commit known = after.orLater(table(holder).feed().lastEntryThrough(through.position()));
+                // A restored bucket may lack more than the positions show.
+                lose(
+                        holder,
+                        new FeedGaps.Gap(known.position().isBefore(through.position()) ? known : Commit.NONE, through));
+            }
         }
     }
 
-    /** @param holderId the table that has the copied one's feed by now */
-    private void loseEntriesBefore(int copiedId, Position copy, int holderId) {
-        TableState holder = tables.get(holderId);
-        if (holder != null) {
-            restartAt(copiedId, copy).ifPresent(commit -> {
-                var missing = new Commit(new Position(copy.value() - 1), commit.timeMicros() - 1);
-                tables = tables.plus(holderId, holder.with(holder.feed().missing(missing)));
-            });
-        }
+    private void lose(int id, FeedGaps.Gap gap) {
+        tables = tables.plus(id, table(id).with(table(id).feed().missing(gap)));
+    }
+
+    private Commit justBefore(int id, Position position) {
+        return new Commit(
+                new Position(position.value() - 1),
+                restartAt(id, position)
+                        .map(commit -> commit.timeMicros() - 1)
+                        .orElse(span.end().head().commitTimeMicros()));
     }
 
     /** While the log was lost, a table may have had entries under a name that is vacant afterwards. */
     private VacatedNames.Vacancy afterLosses(VacatedNames.Vacancy vacancy, Position through) {
-        Commit lastEntry = copiesOfAll.stream()
+        Commit lastEntry = copiesOfAll.keySet().stream()
                 .filter(copy -> vacancy.since().position().isAtOrBefore(copy) && copy.isAtOrBefore(through))
                 .map(copy -> new Commit(
                         new Position(copy.value() - 1), span.end().head().commitTimeMicros()))
                 .reduce(vacancy.lastEntry(), Commit::orLater);
-        return new VacatedNames.Vacancy(vacancy.tableId(), lastEntry, vacancy.since());
+        return new VacatedNames.Vacancy(vacancy.tableId(), lastEntry, vacancy.since(), vacancy.unwatched());
     }
 
     private void define(TableSchema schema, Position position) {
         boolean existed = named.containsKey(schema.id()) || before.containsKey(schema.id());
         if (!existed || !lastName(schema.id()).hasNameOf(schema)) {
             if (existed) {
-                leave(schema.id(), position);
+                leave(schema.id(), position, false);
             }
             take(schema, position);
-        }
-        if (!existed && schema.attributes().get(LostLog.OF_TABLE).isPresent()) {
-            loseEntriesBefore(schema.id(), position, schema.id());
         }
         named.put(schema.id(), schema);
     }
 
-    private TableState drop(TableState table, Position position) {
-        leave(table.id(), position);
+    private TableState drop(int id, Position position) {
+        boolean losesChanges =
+                table(id).schema().attributes().get(LostLog.OF_TABLE).isPresent();
+        if (table(id).copying() && (losesChanges || copiesOfAll.containsKey(position))) {
+            lose(id, new FeedGaps.Gap(table(id).feed().past().closedAfter(), justBefore(id, position)));
+        }
+        leave(id, position, losesChanges);
+        TableState table = table(id);
         tables = tables.minus(table.id());
         SchemaChange.Succession succession = byPredecessor.get(table.id());
         if (succession == null) {
@@ -126,13 +137,14 @@ final class Handovers {
         return table.with(Feed.startingAt(position));
     }
 
-    private void leave(int id, Position position) {
+    private void leave(int id, Position position, boolean unwatched) {
         vacated = vacated.plus(
                 lastName(id),
                 new VacatedNames.Vacancy(
                         id,
                         table(id).feed().lastEntryThrough(position),
-                        new Commit(position, span.end().head().commitTimeMicros())));
+                        new Commit(position, span.end().head().commitTimeMicros()),
+                        unwatched));
     }
 
     /** A reader who has all entries of the name's last table can go on only if a truncation voids that table's rows. */
@@ -145,7 +157,10 @@ final class Handovers {
                     Commit missing = restartAt(id, position).isPresent()
                             ? last.lastEntry()
                             : last.since().orLater(last.lastEntry());
-                    tables = tables.plus(id, table(id).with(table(id).feed().missing(missing)));
+                    lose(id, FeedGaps.Gap.upTo(missing));
+                    if (last.unwatched() && last.since().position().isBefore(position)) {
+                        lose(id, FeedGaps.Gap.upTo(justBefore(id, position)));
+                    }
                 });
         vacated = vacated.minus(schema);
     }

@@ -1,7 +1,6 @@
 package io.tidewater.table.state;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
@@ -9,6 +8,7 @@ import io.tidewater.table.schema.TableSchema;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.pcollections.TreePMap;
 
@@ -22,8 +22,13 @@ public record VacatedNames(TreePMap<String, Vacancy> byName) {
     /**
      * @param lastEntry the newest that the table's feed had under the name
      * @param since the commit that gave the name up
+     * @param unwatched whether the table may have had changes under the name since
      */
-    public record Vacancy(int tableId, Commit lastEntry, Commit since) {}
+    public record Vacancy(int tableId, Commit lastEntry, Commit since, boolean unwatched) {
+        public Vacancy(int tableId, Commit lastEntry, Commit since) {
+            this(tableId, lastEntry, since, false);
+        }
+    }
 
     public VacatedNames plus(TableSchema name, Vacancy vacancy) {
         TreePMap<String, Vacancy> kept = byName.size() < MAX_NAMES
@@ -42,7 +47,9 @@ public record VacatedNames(TreePMap<String, Vacancy> byName) {
     }
 
     VacatedNames map(UnaryOperator<Vacancy> change) {
-        return new VacatedNames(TreePMap.from(ImmutableMap.copyOf(Maps.transformValues(byName, change::apply))));
+        var changed = new TreeMap<>(byName);
+        changed.replaceAll((_, vacancy) -> change.apply(vacancy));
+        return new VacatedNames(TreePMap.fromSortedMap(changed));
     }
 
     VacatedNames minus(TableSchema name) {
@@ -60,6 +67,14 @@ public record VacatedNames(TreePMap<String, Vacancy> byName) {
             name.getValue().lastEntry().writeTo(out);
             name.getValue().since().writeTo(out);
         });
+    }
+
+    void writeUnwatchedTo(ByteOutput out) {
+        byName.values().forEach(vacancy -> out.writeBoolean(vacancy.unwatched));
+    }
+
+    VacatedNames withUnwatchedFrom(ByteInput in) {
+        return map(it -> new Vacancy(it.tableId, it.lastEntry, it.since, in.readBoolean()));
     }
 
     static VacatedNames readFrom(ByteInput in) {

@@ -1,0 +1,13 @@
+# Two ways to follow a feed passed its gaps in silence
+
+**Found by** an independent tester (a model), on feeds.
+
+**How it showed.** A reader that left out what it had seen, by `EXCEPT … WHERE _position <= n` or an outer join, got no error for missing entries. A reader by `_commit_time` missed the entries after a step back of the clock.
+
+**Cause.** An upper bound in `WHERE` never counted. Falls of the clock were recorded only for `as_of`.
+
+**Fix.** Where a query also reads rows of the feed that need not pass a condition, its negation counts too (`LowerBounds.searchComplements`). A read by time alone that begins within a fall gets `72000`, and falls widen the times of gaps.
+
+**Tests.** `FeedHistoryIT.onceEntriesAreMissingAConditionIsUnderstoodOrRefused` and `FeedClockTest`.
+
+**What stays.** Through Iceberg, a failing file for a fall would also stop every reader by position from before it, and a fall takes only a commit that is a second late.

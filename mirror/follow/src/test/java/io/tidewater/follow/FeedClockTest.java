@@ -1,0 +1,58 @@
+package io.tidewater.follow;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.base.Position;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ClockFall;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.SeededEnvironment;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FeedClockTest {
+    @Test
+    void aReaderByTimeCannotGoOnFromATimeThatTheClockPassedTwice() {
+        var environment = new SeededEnvironment(1);
+        var written = new WrittenMirror(environment);
+        var node = new MirrorFollower(
+                environment, written.store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
+        var key = new Column(1, "n", ColumnType.of(ColumnType.Kind.BIGINT), false);
+        written.define(new TableSchema(1, 1, "public", "t", List.of(key), List.of(1), Attributes.NONE));
+        written.describe(AttributeChange.between(
+                Attributes.NONE, ClockFall.attributesOf(List.of(new ClockFall(new Position(2), 100, 200)))));
+        written.publish(0);
+        node.step();
+
+        Snapshot snapshot = node.latest(Database.LIVE).orElseThrow();
+
+        for (long time : List.of(100L, 200L)) {
+            assertThatThrownBy(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, time))))
+                    .hasMessageContaining("clock");
+        }
+        for (Filter safe : List.of(
+                after(ChangeColumns.COMMIT_TIME, 99),
+                after(ChangeColumns.COMMIT_TIME, 201),
+                Filter.and(after(ChangeColumns.COMMIT_TIME, 150), after(ChangeColumns.POSITION, 1)))) {
+            assertThatCode(() -> snapshot.plan(feed(safe))).doesNotThrowAnyException();
+        }
+    }
+
+    private static Filter after(Column column, long value) {
+        return Filter.above(column.id(), new Value.OfLong(value), false);
+    }
+
+    private static ScanRequest feed(Filter filter) {
+        return new ScanRequest(1, true, List.of(), filter, null, List.of());
+    }
+}
