@@ -11,6 +11,7 @@ import io.tidewater.table.parquet.Appendix;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Attributes;
@@ -51,6 +52,7 @@ final class ColumnConversions {
             .build();
     private final Cache<Extended, Integer> lengths =
             Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
+    private final Cache<String, Boolean> misplaced = Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
     ColumnConversions(Environment environment, ObjectStore store, Rewrites rewrites, LikeTypes likeTypes) {
         this.likeTypes = likeTypes;
@@ -142,6 +144,23 @@ final class ColumnConversions {
 
     /** The part's file with the converted ones of its table's columns. */
     Content content(Part part, List<Column> columns, List<Serving.Converted> added) {
+        Content content = withColumns(part, columns, added);
+        return hasGroupBeyondItsEnd(part) ? new Content.Extended(content, content.length(), content) : content;
+    }
+
+    /**
+     * Spark reads a row group only if its first column's offset plus half its size lies in the file. Releases up to 0.5.0
+     * put the key in front of that column. Such a file is served twice over, which changes nothing but its length.
+     */
+    private boolean hasGroupBeyondItsEnd(Part part) {
+        return (part.content() instanceof Content.Stored || part.content() instanceof Content.Redacted)
+                && remembered(misplaced, part.origin(), () -> FileIndex.read(part.file(), part.source().get()).rowGroups().stream()
+                        .map(RowGroup::chunks)
+                        .anyMatch(chunks -> chunks.getFirst().offset() + chunks.stream().mapToLong(ColumnChunk::length).sum() / 2
+                                >= part.file().indexOffset()));
+    }
+
+    private Content withColumns(Part part, List<Column> columns, List<Serving.Converted> added) {
         if (part.content() instanceof Content.Refused
                 || added.stream().allMatch(column -> isAllNull(part, column.stored()))) {
             return part.content();

@@ -15,10 +15,14 @@ final class ChunkOrder {
         return together(groups, IntStream.range(0, columns).boxed().toList());
     }
 
-    /** The key's columns come first and stay together in each group, so that a group's keys take one request. */
+    /**
+     * The key's columns stay together in each group, so that a group's keys take one request. The first column leads, since
+     * Spark takes its chunk for the group's start, and would pass over a group that seems to lie beyond the file's end.
+     */
     static List<Cell> byColumn(int groups, int columns, List<Integer> keyColumns) {
-        List<Cell> cells = together(groups, keyColumns);
-        for (int column = 0; column < columns; column++) {
+        List<Cell> cells = together(groups, keyColumns.contains(0) ? List.of() : List.of(0));
+        cells.addAll(together(groups, keyColumns));
+        for (int column = 1; column < columns; column++) {
             if (!keyColumns.contains(column)) {
                 cells.addAll(together(groups, List.of(column)));
             }
