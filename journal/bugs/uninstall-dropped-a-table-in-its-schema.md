@@ -4,8 +4,6 @@
 
 **Cause.** That check passed over everything inside the schema, and `DROP SCHEMA … CASCADE` did the rest.
 
-**Fix.** `Dependents` also names each relation there that no release has installed, and `uninstall` then changes nothing.
+**Fix.** `Dependents` also names each relation, function and type there that no release has installed, and `uninstall` then changes nothing.
 
 **Test.** `InstallationTest.uninstallingDropsNothingOfTheApplications` fails without it.
-
-**Left.** A function or type that someone puts there still goes. It holds no rows.

@@ -118,15 +118,21 @@ class InstallationTest extends OnEachVersion {
         String position = SourceDatabase.of(rig.config()).name() + ".current_position()";
         rig.sql("CREATE VIEW seen AS SELECT #; CREATE TABLE receipts (at bigint DEFAULT #)".replace("#", position));
         String stray = SourceDatabase.of(rig.config()).name() + ".stray";
-        rig.sql("CREATE TABLE %s AS SELECT 1".formatted(stray));
+        rig.sql("CREATE TABLE # AS SELECT 1; CREATE FUNCTION #() RETURNS int RETURN 1; CREATE DOMAIN #_id int"
+                .replace("#", stray));
         List<String> before = rig.query(FOOTPRINT);
         try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             assertThatThrownBy(() -> Installation.uninstall(link, _ -> {}))
                     .hasMessageContainingAll(
-                            "view public.seen", "column at of table public.receipts", "table " + stray);
+                            "view public.seen",
+                            "column at of table public.receipts",
+                            "table " + stray,
+                            "function " + stray,
+                            "type " + stray + "_id");
         }
         assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
         rig.sql("DROP VIEW seen; ALTER TABLE receipts ALTER at DROP DEFAULT; DROP TABLE " + stray);
+        rig.sql("DROP FUNCTION #; DROP DOMAIN #_id".replace("#", stray));
     }
 
     @Test

@@ -209,13 +209,17 @@ public final class Installation {
                 onWait);
     }
 
-    private static String script() {
+    static String script() {
         return SCRIPTS.stream().map(Installation::script).collect(Collectors.joining());
     }
 
     private static String script(String name) {
+        return resource(name + ".sql");
+    }
+
+    static String resource(String name) {
         try {
-            return Resources.toString(Resources.getResource(Installation.class, name + ".sql"), UTF_8);
+            return Resources.toString(Resources.getResource(Installation.class, name), UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
