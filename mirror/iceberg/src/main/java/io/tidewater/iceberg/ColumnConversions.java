@@ -9,9 +9,9 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.pgsql.codec.DateTimes;
 import io.tidewater.table.parquet.Appendix;
 import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
-import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Attributes;
@@ -52,7 +52,8 @@ final class ColumnConversions {
             .build();
     private final Cache<Extended, Integer> lengths =
             Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
-    private final Cache<String, Boolean> misplaced = Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
+    private final Cache<String, Boolean> misplaced =
+            Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
     ColumnConversions(Environment environment, ObjectStore store, Rewrites rewrites, LikeTypes likeTypes) {
         this.likeTypes = likeTypes;
@@ -68,9 +69,7 @@ final class ColumnConversions {
         }
         if (LikeTypes.isNumberAsText(type)) {
             ValueSurvey all = survey(column, parts, (texts, row) -> ValueSurvey.ofNumber(text(texts, row)));
-            return all.fitsSomeType()
-                    ? new Serving.Converted(column, ColumnType.numeric(ColumnType.MAX_DIGITS, all.scale()))
-                    : new Serving.Apart(column);
+            return all.fitsSomeType() ? new Serving.Converted(column, all.narrowestType()) : new Serving.Apart(column);
         }
         if (LikeTypes.isPadded(type)) {
             return survey(
@@ -154,10 +153,17 @@ final class ColumnConversions {
      */
     private boolean hasGroupBeyondItsEnd(Part part) {
         return (part.content() instanceof Content.Stored || part.content() instanceof Content.Redacted)
-                && remembered(misplaced, part.origin(), () -> FileIndex.read(part.file(), part.source().get()).rowGroups().stream()
-                        .map(RowGroup::chunks)
-                        .anyMatch(chunks -> chunks.getFirst().offset() + chunks.stream().mapToLong(ColumnChunk::length).sum() / 2
-                                >= part.file().indexOffset()));
+                && remembered(
+                        misplaced,
+                        part.origin(),
+                        () -> FileIndex.read(part.file(), part.source().get()).rowGroups().stream()
+                                .map(RowGroup::chunks)
+                                .anyMatch(chunks -> chunks.getFirst().offset()
+                                                + chunks.stream()
+                                                                .mapToLong(ColumnChunk::length)
+                                                                .sum()
+                                                        / 2
+                                        >= part.file().indexOffset()));
     }
 
     private Content withColumns(Part part, List<Column> columns, List<Serving.Converted> added) {

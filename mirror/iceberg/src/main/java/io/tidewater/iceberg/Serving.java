@@ -11,6 +11,7 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.VectorBuilder;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +58,11 @@ sealed interface Serving {
                 return new Value.OfBytes(
                         CharMatcher.is(' ').trimTrailingFrom(text).getBytes(UTF_8));
             }
-            ValueSurvey digits = ValueSurvey.ofNumber(text);
-            return digits.fits(type)
-                    ? Values.wide(new BigDecimal(text).setScale(type.scale()).unscaledValue())
-                    : null;
+            if (!ValueSurvey.ofNumber(text).fits(type)) {
+                return null;
+            }
+            BigInteger unscaled = new BigDecimal(text).setScale(type.scale()).unscaledValue();
+            return type.isLong() ? new Value.OfLong(unscaled.longValueExact()) : Values.wide(unscaled);
         }
     }
 }

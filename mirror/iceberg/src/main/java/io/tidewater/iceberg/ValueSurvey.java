@@ -43,6 +43,11 @@ record ValueSurvey(int wholeDigits, int scale, boolean special, boolean padded) 
         return !special && scale <= decimal.scale() && wholeDigits <= decimal.precision() - decimal.scale();
     }
 
+    /** Spare digits would make Spark round, which it does where two types have no common one. */
+    ColumnType narrowestType() {
+        return ColumnType.numeric(Math.max(1, wholeDigits + scale), scale);
+    }
+
     boolean fitsSomeType() {
         return !special && wholeDigits + scale <= ColumnType.MAX_DIGITS;
     }
