@@ -141,10 +141,16 @@ final class ColumnConversions {
                 }));
     }
 
-    /** The part's file with the converted ones of its table's columns. */
-    Content content(Part part, List<Column> columns, List<Serving.Converted> added) {
+    /**
+     * The part's file with the converted ones of its table's columns.
+     *
+     * @param startsWithKey true if the file's first column is known to be of its key
+     */
+    Content content(Part part, List<Column> columns, List<Serving.Converted> added, boolean startsWithKey) {
         Content content = withColumns(part, columns, added);
-        return hasGroupBeyondItsEnd(part) ? new Content.Extended(content, content.length(), content) : content;
+        return !startsWithKey && hasGroupBeyondItsEnd(part)
+                ? new Content.Extended(content, content.length(), content)
+                : content;
     }
 
     /**

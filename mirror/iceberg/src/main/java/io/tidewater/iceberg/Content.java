@@ -7,6 +7,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.HeapShare;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.CheckedRanges;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.Redaction;
 import io.tidewater.table.state.Extent;
@@ -42,29 +43,11 @@ sealed interface Content {
     }
 
     /** A Parquet file in the bucket, which may be a range of a pack. */
-    record Stored(Extent extent) implements Content {
-        @Override
-        public int length() {
-            return extent.length();
-        }
-
-        @Override
-        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
-            return new Extent(extent.object(), extent.offset() + offset, count).read(environment, store);
-        }
-
-        @Override
-        public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
-            return Optional.of(extent);
-        }
-    }
-
-    /** A Parquet file in the bucket that may hold columns which the table no longer has, or bounds of UUIDs. */
-    record Redacted(DataFile file, Set<Integer> keptColumnIds) implements Content {
-        private static final Cache<Redacted, Redaction> RECENT = Caffeine.newBuilder()
+    record Stored(DataFile file) implements Content {
+        private static final Cache<DataFile, CheckedRanges> RECENT = Caffeine.newBuilder()
                 .weakKeys()
-                .maximumWeight(Math.min(32 << 20, HeapShare.ICEBERG_FOOTERS.bytes()))
-                .weigher((Redacted _, Redaction redaction) -> 2 * redaction.tail().length)
+                .maximumWeight(Math.min(32 << 20, HeapShare.ICEBERG_FOOTERS.bytes() / 2))
+                .weigher((DataFile _, CheckedRanges ranges) -> ranges.retainedBytes())
                 .build();
 
         @Override
@@ -75,8 +58,32 @@ sealed interface Content {
         @Override
         public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
             ByteSource source = ByteSource.of(environment, store, file);
-            byte[] bytes = source.read(offset, count);
-            redaction(source).applyTo(bytes, offset);
+            return RECENT.get(file, _ -> new CheckedRanges(file, source)).read(source, offset, count);
+        }
+
+        @Override
+        public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+            return Optional.of(new Extent(file.object(), file.offset(), file.length()));
+        }
+    }
+
+    /** A Parquet file in the bucket that may hold columns which the table no longer has, or bounds of UUIDs. */
+    record Redacted(DataFile file, Set<Integer> keptColumnIds) implements Content {
+        private static final Cache<Redacted, Redaction> RECENT = Caffeine.newBuilder()
+                .weakKeys()
+                .maximumWeight(Math.min(32 << 20, HeapShare.ICEBERG_FOOTERS.bytes() / 2))
+                .weigher((Redacted _, Redaction redaction) -> 2 * redaction.tail().length)
+                .build();
+
+        @Override
+        public int length() {
+            return file.length();
+        }
+
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            byte[] bytes = new Stored(file).read(environment, store, offset, count);
+            redaction(ByteSource.of(environment, store, file)).applyTo(bytes, offset);
             return bytes;
         }
 

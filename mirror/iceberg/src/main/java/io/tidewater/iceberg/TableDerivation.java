@@ -26,7 +26,6 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Descent;
 import io.tidewater.table.state.Exactness;
-import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.vector.BytesVector;
@@ -109,8 +108,9 @@ final class TableDerivation {
                 .toList();
         List<Serving.Converted> converted = Streams.stream(Iterables.filter(servings, Serving.Converted.class))
                 .toList();
+        boolean startsWithKey = !feed && table.schema().keyColumnIds().contains(1);
         List<Content> contents = ColumnConversions.inWaves(
-                        environment, parts, part -> conversions.content(part, columns, converted))
+                        environment, parts, part -> conversions.content(part, columns, converted, startsWithKey))
                 .toList();
         var draft = new DraftTable(
                 emptyTable(mirror, location, servings), state.version().value());
@@ -195,7 +195,7 @@ final class TableDerivation {
                     () -> ByteSource.of(environment, store, file),
                     holdsDropped || holdsUuids
                             ? new Content.Redacted(file, presentColumnIds)
-                            : new Content.Stored(new Extent(file.object(), file.offset(), file.length())),
+                            : new Content.Stored(file),
                     hidden);
         }
         Supplier<EncodedFile> rewrite = () -> rewrites.run(file, columns, () -> {
